@@ -6,6 +6,6 @@
 
 **Fix.** `IsHomeOfUser` decides both. It refuses a directory that another ordinary account of the cluster owns.
 
-**Cost.** A home that a domain's administrator owns personally is refused until it gets its user as the owner, because that role is known only from a ticket.
+**Cost.** It [refused provisioned homes](provisioned-home-is-refused.md) at first.
 
 **Tests.** `test_writable_directory_is_refused_if_a_colleague_owns_it`, `test_previous_version_of_another_accounts_home_is_refused`.

@@ -8,8 +8,6 @@
 namespace godwit::access {
 namespace {
 
-constexpr std::uint32_t kGuestUid = 65534;
-
 // Every user of this share has it, but not the users of an overlapping share with another GID.
 Sid GetShareGroupSid(const Token& user) {
   return MakeUnixSid({UnixIdType::kGroup, user.GetOptions().gid});

@@ -240,8 +240,22 @@ SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions) {
   return {.owner = owner, .group = group, .dacl = std::move(dacl)};
 }
 
-bool IsDerivedOwnerEntry(const Ace& ace) {
-  return ace.type == AceType::kAllow && (ace.access & (kOwnerRights | kDelete)) == kOwnerRights;
+bool HasDerivedOwnerEntry(const Acl& dacl) {
+  const auto has_unix_sid = [](const Ace& ace, UnixIdType type) {
+    const std::optional<UnixId> id = GetUnixId(ace.sid);
+    return id && id->type == type;
+  };
+  bool has_owner_rights = false;
+  for (const Ace& ace : dacl) {
+    if (ace.type != AceType::kAllow || (ace.access & (kOwnerRights | kDelete)) != kOwnerRights)
+      continue;
+    if (ace.sid == kCreatorOwnerSid || has_unix_sid(ace, UnixIdType::kUser)) return true;
+    has_owner_rights = true;
+  }
+  // An inherited entry has the owner's SID, which can be that of an account.
+  return has_owner_rights && std::ranges::any_of(dacl, [&](const Ace& ace) {
+           return has_unix_sid(ace, UnixIdType::kGroup);
+         });
 }
 
 std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid) {

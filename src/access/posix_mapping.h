@@ -8,15 +8,17 @@
 
 namespace godwit::access {
 
+inline constexpr std::uint32_t kGuestUid = 65534;
+
 // Returns a descriptor that grants each user what `permissions` do. Its inheritable entries show
 // the default ACL, or else the permission bits that a new file takes from its directory. It has no
 // kDelete, which POSIX leaves to the directory.
 SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions);
 
-// Returns true if `ace` is the entry that DeriveDescriptor gives an owner, or was inherited from
-// one. It has the rights to change the entries and the owner, but not kDelete, which no standard
-// set of rights omits. So it identifies a derived DACL in any copy, whichever client has made that.
-bool IsDerivedOwnerEntry(const Ace& ace);
+// Returns true if `dacl` has the entry that DeriveDescriptor gives an owner, or one inherited from
+// that. It has the rights to change the entries and the owner, but not kDelete, and unlike such an
+// entry from NTFS it comes with Unix SIDs. So it identifies a derived DACL in any client's copy.
+bool HasDerivedOwnerEntry(const Acl& dacl);
 
 // Returns the Unix ID of a SID from MakeUnixSid, or else the one in `identities`, which can be
 // null.

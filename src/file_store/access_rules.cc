@@ -47,25 +47,44 @@ bool CanDelete(const Tree& tree, const Location& location, AccessMask own_access
   if (file.is_stored && HasAny(own_access, kDelete)) return true;
   if ((parent.is_stored && file.is_stored) || !HasAny(parent_access, kWriteData)) return false;
   if (IsOwner(tree, file.posix.uid) || !file.enforces_posix) return true;
-  // As in ProjectDescriptor, the right to delete each new file counts as the directory's write bit.
-  return parent.is_stored &&
+  // The right to delete each new file extends to an older one whose content the user could destroy.
+  return parent.is_stored && HasAny(own_access, kWriteData) &&
          HasAny(GetInheritableAccess(*tree.token, *parent.descriptor, Ace::kObjectInherit),
                 kDelete);
 }
 
 bool IsInherited(const Ace& entry) { return entry.HasAnyFlag(Ace::kInherited); }
 
+// Returns the entries that somebody has set on `file` itself, as opposed to inherited ones.
+SecurityDescriptor SelectChosenEntries(const FilePermissions& file) {
+  const SecurityDescriptor& descriptor = *file.descriptor;
+  SecurityDescriptor chosen{.dacl = access::Acl()};
+  if (HasImpliedEntries(file)) return chosen;
+  if (descriptor.HasControl(SecurityDescriptor::kDaclProtected)) {
+    chosen.dacl = descriptor.dacl;
+  } else if (descriptor.HasControl(SecurityDescriptor::kDaclAutoInherited)) {
+    std::ranges::remove_copy_if(access::GetEffectiveDacl(descriptor),
+                                std::back_inserter(*chosen.dacl), IsInherited);
+  }
+  return chosen;
+}
+
 // Returns the most that `limit` allows on `file`.
 AccessMask SelectLimit(const Tree& tree, const PathLimit& limit, const FilePermissions& file) {
   if (limit.is_bypassing && HasImpliedEntries(file)) return kNone;
   const AccessMask inheriting_access =
       file.posix.is_directory ? limit.inheriting_directory_access : limit.inheriting_file_access;
-  if (inheriting_access == kFileAll || IsDescriptorOwner(tree, file) ||
-      (file.descriptor->HasControl(SecurityDescriptor::kDaclProtected) &&
-       !HasImpliedEntries(file))) {
-    return limit.entry_access;
-  }
-  return limit.entry_access & inheriting_access;
+  if (inheriting_access == kFileAll || IsDescriptorOwner(tree, file)) return limit.entry_access;
+  return limit.entry_access &
+         (inheriting_access | access::GetGrantedAccess(*tree.token, SelectChosenEntries(file)));
+}
+
+// Returns true if an entry of `descriptor` for the user's own account allows adding files.
+bool HasOwnWriteEntry(const Tree& tree, const SecurityDescriptor& descriptor) {
+  return std::ranges::any_of(access::GetEffectiveDacl(descriptor), [&](const Ace& entry) {
+    return entry.type == access::AceType::kAllow && HasAny(entry.access, kWriteData) &&
+           (entry.sid == tree.token->GetOptions().user_sid || entry.sid == GetOwnerSid(tree));
+  });
 }
 
 // Only its creator has access to such an entry, and completes or deletes it.
@@ -83,6 +102,18 @@ bool NeedsParentGroup(const FilePermissions& parent) {
 bool InheritsGroup(const FilePermissions& parent) {
   return (parent.posix.special_bits & kSetGroupIdBit) != 0 ||
          (NeedsParentGroup(parent) && (parent.posix.gid != 0 || parent.posix.default_acl));
+}
+
+// Returns the rights that a new file can give to the share's group, which every user has. If only
+// the named entries of `directory` admit users, that group stands for them.
+access::PosixRights GetShareGroupRights(const PosixAcl& directory) {
+  if (directory.named_entries.empty() || (directory.other & access::kPosixExecute) != 0)
+    return directory.other;
+  access::PosixRights common_rights = access::kPosixAll;
+  for (const auto& [id, rights] : directory.named_entries) {
+    if ((rights & access::kPosixExecute) != 0) common_rights &= rights;
+  }
+  return common_rights;
 }
 
 // Stores `descriptor` for `current`, with its POSIX owner and group if it names none.
@@ -193,12 +224,12 @@ bool HasImpliedEntries(const FilePermissions& file) {
   if (!descriptor.dacl) return false;
   const bool is_defaulted = descriptor.HasControl(SecurityDescriptor::kDaclDefaulted);
   if (descriptor.HasControl(SecurityDescriptor::kDaclProtected)) return is_defaulted;
+  if (HasDerivedOwnerEntry(*descriptor.dacl)) return true;
   return std::ranges::any_of(*descriptor.dacl, [&](const Ace& entry) {
     // A daemon that does not run as root derives only this entry.
     const bool allows_everything = entry.type == access::AceType::kAllow &&
                                    entry.access == kFileAll && entry.sid == access::kEveryoneSid;
-    return IsDerivedOwnerEntry(entry) ||
-           (allows_everything && (!file.enforces_posix || (is_defaulted && !IsInherited(entry))));
+    return allows_everything && (!file.enforces_posix || (is_defaulted && !IsInherited(entry)));
   });
 }
 
@@ -228,10 +259,15 @@ AccessMask GetMaximalAccess(const Tree& tree, const Location& location) {
   return access & GetPathAccess(tree, location);
 }
 
-bool IsHomeOfUser(const Tree& tree, const access::SecurityDescriptor& descriptor) {
+bool IsHomeOfUser(const Tree& tree, const SecurityDescriptor& descriptor, bool is_parent_writable) {
   if (descriptor.owner && tree.token->HasSid(*descriptor.owner)) return true;
+  if (is_parent_writable &&
+      descriptor.owner == access::MakeUnixSid({UnixIdType::kUser, access::kGuestUid})) {
+    return false;
+  }
+  const bool is_provisioned = !is_parent_writable && HasOwnWriteEntry(tree, descriptor);
   if (const access::IdentityMap* identities = tree.options.identities;
-      identities != nullptr && descriptor.owner) {
+      !is_provisioned && identities != nullptr && descriptor.owner) {
     const auto id = access::GetUnixId(*descriptor.owner);
     const auto owner = id ? identities->FindSidByUnixId(*id) : descriptor.owner;
     if (owner && identities->IsOrdinaryUser(*owner)) return false;
@@ -333,10 +369,15 @@ bool CanTraverse(const Tree& tree, const FilePermissions& directory) {
 void ApplyDescendantLimit(const Tree& tree, const FilePermissions& directory, PathLimit& limit) {
   limit.directory_access = SelectLimit(tree, limit, directory);
   const SecurityDescriptor& descriptor = *directory.descriptor;
-  if (!descriptor.HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||
-      tree.token->IsPrivileged() || IsDescriptorOwner(tree, directory)) {
+  if (!descriptor.HasControl(SecurityDescriptor::kDaclLimitsDescendants)) {
+    if (HasAll(limit.inheriting_file_access & limit.inheriting_directory_access, kFileAll)) return;
+    const SecurityDescriptor chosen = SelectChosenEntries(directory);
+    limit.inheriting_file_access |= GetInheritableAccess(*tree.token, chosen, Ace::kObjectInherit);
+    limit.inheriting_directory_access |=
+        GetInheritableAccess(*tree.token, chosen, Ace::kContainerInherit);
     return;
   }
+  if (tree.token->IsPrivileged() || IsDescriptorOwner(tree, directory)) return;
   const AccessMask access = GetOwnAccess(*tree.token, directory);
   if (!HasAny(access, kExecute)) limit.entry_access = kNone;
   if (!HasAny(access, kReadData))
@@ -365,7 +406,8 @@ bool CanAddEntry(const Tree& tree, const Directory& directory, bool is_directory
 std::uint32_t GetInheritedMode(const FilePermissions& parent, bool is_directory) {
   std::uint32_t mode =
       parent.posix.default_acl ? 0777 : parent.posix.acl.GetConservativeMode() | 0700;
-  if (NeedsParentGroup(parent) && !InheritsGroup(parent)) mode &= 0707 | ((mode & 07) << 3);
+  if (NeedsParentGroup(parent) && !InheritsGroup(parent))
+    mode &= 0707 | (GetShareGroupRights(parent.posix.acl) << 3);
   return is_directory ? mode : mode & 0666;
 }
 

@@ -22,8 +22,10 @@ access::Sid GetOwnerSid(const Tree& tree);
 
 // Returns true if a directory with `descriptor` can be the user's home. The user owns it, or may
 // add files while no other ordinary user owns it. Otherwise it can stem from an earlier account of
-// that name, or from a colleague who would read it.
-bool IsHomeOfUser(const Tree& tree, const access::SecurityDescriptor& descriptor);
+// that name, or from a colleague who would read it. Another owner is trusted if an entry names the
+// user, unless `is_parent_writable`: the user could have created the directory without a privilege.
+bool IsHomeOfUser(const Tree& tree, const access::SecurityDescriptor& descriptor,
+                  bool is_parent_writable = false);
 
 bool IsDescriptorOwner(const Tree& tree, const FilePermissions& file);
 

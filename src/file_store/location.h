@@ -32,7 +32,7 @@ using locking::Ancestors;
 struct PathLimit {
   AccessMask directory_access = AccessMask::kFileAll;  // To the last directory itself.
   AccessMask entry_access = AccessMask::kFileAll;      // To every entry below it.
-  // To the entries of other owners, unless their DACL is protected.
+  // To the entries of other owners, apart from what chosen entries grant or pass on.
   AccessMask inheriting_file_access = AccessMask::kFileAll;
   AccessMask inheriting_directory_access = AccessMask::kFileAll;
   // The user may not traverse the nearest directory with a stored descriptor.

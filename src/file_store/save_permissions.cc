@@ -63,17 +63,68 @@ bool HasChosenEntries(const FilePermissions& file, const std::optional<FilePermi
 }
 
 // Returns true if the modes of two files suffice to compare and intersect their permissions.
-bool CanIntersectModes(const Tree& tree, const FilePermissions& source,
-                       const FilePermissions& target) {
+bool CanIntersectModes(const FilePermissions& source, const FilePermissions& target) {
   if (source.is_stored || target.is_stored) return false;
   if (!source.enforces_posix) return true;
   if (target.posix.default_acl && target.posix.default_acl != source.posix.default_acl)
     return false;
-  // The members of the source's group have the share's only through this share, and a mode that
-  // omits them would lock them out.
+  const PosixAcl& own_acl = source.posix.acl;
   const PosixAcl& acl = target.posix.acl;
-  return source.posix.gid == target.posix.gid || target.posix.gid != tree.token->GetOptions().gid ||
-         (acl.ApplyMask(acl.group) & ~acl.other) == 0;
+  const bool has_same_group = source.posix.gid == target.posix.gid;
+  if ((own_acl.GetMode() & 077) == 0 || (acl.GetMode() & 077) == 0) return true;
+  // A mode would lock out the users of named entries, and those who are in both files' groups.
+  if (own_acl.mask || acl.mask) return has_same_group && own_acl == acl;
+  return has_same_group || own_acl.group == own_acl.other || (acl.group & ~acl.other) == 0;
+}
+
+// IntersectPermissions for two files that have only modes.
+std::optional<FilePermissions> IntersectModes(const Tree& tree, FilePermissions source,
+                                              const FilePermissions& target) {
+  const bool has_third_owner = HasThirdOwner(tree, source, target);
+  const bool is_directory = source.posix.is_directory;
+  const std::uint32_t uid = tree.token->GetOptions().uid;
+  std::uint32_t limit = target.posix.acl.GetConservativeMode();
+  // The right to traverse reaches public files, so only those who could also list keep it.
+  if (is_directory) limit &= 0666 | ((limit & 0444) >> 2);
+  const std::uint32_t limited_bits = is_directory ? 077 : 066;
+  const PosixAcl& acl = source.posix.acl;
+  // A group that has only the others' rights can be replaced without effect.
+  if (source.enforces_posix && !acl.mask && acl.group == acl.other &&
+      ((limit >> 3) & ~limit & acl.group) != 0) {
+    source.posix.gid = target.posix.gid;
+  }
+  // A member of either group can be in the other file's group, or among its others.
+  if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
+  if ((acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
+      ((acl.GetMode() & ~limit & limited_bits) == 0 &&
+       (!acl.mask || (acl.GetMode() & limited_bits & 070) == 0))) {
+    source.posix.uid = uid;
+    return has_third_owner ? std::optional(std::move(source)) : std::nullopt;
+  }
+  source.posix.acl = PosixAcl::FromMode(acl.GetConservativeMode() & (limit | ~limited_bits));
+  if (source.enforces_posix && source.posix.uid != target.posix.uid) source.posix.uid = uid;
+  return source;
+}
+
+// No mode limits the group of `source` to the users of this share, who all have the share's group.
+// Returns the mode that treats that group as everybody, if it is the group of `target`.
+std::optional<std::uint16_t> ComputeFallbackMode(const Tree& tree, const FilePermissions& source,
+                                                 FilePermissions target) {
+  if (source.is_stored || target.is_stored || source.posix.acl.mask || target.posix.acl.mask ||
+      target.posix.gid != tree.token->GetOptions().gid) {
+    return std::nullopt;
+  }
+  target.posix.acl.other = target.posix.acl.group;
+  return IntersectModes(tree, source, target).value_or(source).posix.acl.GetMode();
+}
+
+// A mode has no right to delete, which CanDelete gives to the writers whom the directory admits.
+void AddDeletionToWriteAccess(const FilePermissions& file, access::Acl& derived_dacl) {
+  for (access::Ace& entry : derived_dacl) {
+    const bool is_sticky =
+        file.posix.IsStickyDirectory() && entry.HasAnyFlag(access::Ace::kInheritOnly);
+    if (HasAny(entry.access, kWriteData) && !is_sticky) entry.access |= kDelete;
+  }
 }
 
 // Returns permissions for `source` that allow others no more than it does now, and no more than
@@ -81,29 +132,13 @@ bool CanIntersectModes(const Tree& tree, const FilePermissions& source,
 // have the same one, the user becomes that.
 std::optional<FilePermissions> IntersectPermissions(const Tree& tree, FilePermissions source,
                                                     const FilePermissions& target) {
+  if (CanIntersectModes(source, target)) return IntersectModes(tree, std::move(source), target);
   const bool has_third_owner = HasThirdOwner(tree, source, target);
   const bool is_directory = source.posix.is_directory;
-  if (CanIntersectModes(tree, source, target)) {
-    const std::uint32_t uid = tree.token->GetOptions().uid;
-    std::uint32_t limit = target.posix.acl.GetConservativeMode();
-    // The right to traverse reaches public files, so only those who could also list keep it.
-    if (is_directory) limit &= 0666 | ((limit & 0444) >> 2);
-    const std::uint32_t limited_bits = is_directory ? 077 : 066;
-    // A member of either group can be in the other file's group, or among its others.
-    if (source.posix.gid != target.posix.gid) limit = (limit & (limit >> 3) & 07) * 011;
-    if ((source.posix.acl == target.posix.acl && source.posix.gid == target.posix.gid) ||
-        ((source.posix.acl.GetMode() & ~limit & limited_bits) == 0 &&
-         (!source.posix.acl.mask || (source.posix.acl.GetMode() & limited_bits & 070) == 0))) {
-      source.posix.uid = uid;
-      return has_third_owner ? std::optional(std::move(source)) : std::nullopt;
-    }
-    source.posix.acl =
-        PosixAcl::FromMode(source.posix.acl.GetConservativeMode() & (limit | ~limited_bits));
-    if (source.enforces_posix && source.posix.uid != target.posix.uid) source.posix.uid = uid;
-    return source;
-  }
+  source.fallback_mode = ComputeFallbackMode(tree, source, target);
   const access::Acl own_dacl = access::GetEffectiveDacl(*source.descriptor);
   access::Acl target_dacl = access::GetEffectiveDacl(*target.descriptor);
+  if (!target.is_stored) AddDeletionToWriteAccess(target, target_dacl);
   // A denial for the owner of `target` must not move to the user.
   const std::optional<access::Sid>& target_owner = target.descriptor->owner;
   if (target_owner && target_owner != source.descriptor->owner &&
@@ -157,8 +192,7 @@ bool GrantsMoreDataAccess(const Tree& tree, access::Acl dacl, const access::Acl&
 // The same for two files, or for two directories and what they pass on.
 bool AllowsMoreDataAccess(const Tree& tree, const FilePermissions& file,
                           const FilePermissions& document) {
-  if (CanIntersectModes(tree, file, document))
-    return IntersectPermissions(tree, file, document).has_value();
+  if (CanIntersectModes(file, document)) return IntersectModes(tree, file, document).has_value();
   const access::Acl dacl = access::GetEffectiveDacl(*file.descriptor);
   const access::Acl document_dacl = access::GetEffectiveDacl(*GetLimitedDescriptor(tree, document));
   const auto passes_on_more = [&](std::uint8_t flag) {

@@ -398,7 +398,9 @@ SystemResult<> WritePermissions(const ExtendedAttributes& file,
       const SystemResult<> written = WritePermissions(file, stored);
       if (written != Fail(errc::operation_not_supported)) return written;
     }
-    return WritePosixPermissions(file, permissions, /*is_transitional=*/false)
+    FilePermissions unstored = permissions;
+    if (unstored.fallback_mode) unstored.posix.acl = PosixAcl::FromMode(*unstored.fallback_mode);
+    return WritePosixPermissions(file, unstored, /*is_transitional=*/false)
         .and_then([&](const PosixPermissions&) { return file.RemoveValue(kUnprivilegedNtaclKey); })
         .and_then([&] { return file.RemoveValue(kNtaclKey); });
   }

@@ -21,6 +21,8 @@ struct FilePermissions {
   bool is_limited_by_posix = false;
   // WritePermissions has not finished storing this directory's first kUnprivilegedNtaclKey.
   bool is_incomplete = false;
+  // Replaces the ACL of `posix` if the storage cannot keep a descriptor that a save has planned.
+  std::optional<std::uint16_t> fallback_mode;
 };
 
 // Returns true if `current` has the access ACL that WritePermissions stores for `planned` together

@@ -8,6 +8,13 @@
 #include "access/access_check.h"
 
 namespace godwit::notification {
+namespace {
+
+bool LimitsDescendants(const access::DescriptorPointer& directory) {
+  return directory->HasControl(access::SecurityDescriptor::kDaclLimitsDescendants);
+}
+
+}  // namespace
 
 Watch::Watch(ChannelTable& channels, WatchKey key) : channels_(channels), key_(std::move(key)) {
   JoinChannel();
@@ -51,16 +58,23 @@ void Watch::LeaveChannel() {
 Events Watch::ReadEvents(std::size_t max_count, AccessCheck get_access) const {
   using access::AccessMask;
   boost::unordered_flat_map<const access::SecurityDescriptor*, AccessMask> check_results;
-  const auto has_rights = [&](const access::DescriptorPointer& descriptor, AccessMask rights) {
+  const auto has_rights = [&](const access::DescriptorPointer& descriptor,
+                              std::span<const access::DescriptorPointer> ancestors,
+                              AccessMask rights) {
+    if (std::ranges::any_of(ancestors, LimitsDescendants))
+      return HasAll(get_access(descriptor, ancestors), rights);
     const auto [entry, is_new] = check_results.try_emplace(descriptor.get());
-    if (is_new) entry->second = get_access(*descriptor);
+    if (is_new) entry->second = get_access(descriptor, {});
     return HasAll(entry->second, rights);
   };
   const bool hides_files = HasAny(key_.filter, Filter::kNeedsDescriptor);
   const AccessMask directory_rights =
       AccessMask::kExecute | (hides_files ? access::kVisibilityRights : AccessMask::kReadData);
-  const auto is_listable = [&](const auto& directory) {
-    return has_rights(directory, directory_rights);
+  const auto are_listable = [&](std::span<const access::DescriptorPointer> directories) {
+    for (; !directories.empty(); directories = directories.subspan(1)) {
+      if (!has_rights(directories.front(), directories.subspan(1), directory_rights)) return false;
+    }
+    return true;
   };
 
   std::vector<Event> events;
@@ -69,9 +83,11 @@ Events Watch::ReadEvents(std::size_t max_count, AccessCheck get_access) const {
     Event event{change.action, change.path.substr(key_.path.size() + 1)};
     const auto distance = static_cast<std::size_t>(std::ranges::count(event.path, '/'));
     if (distance > change.ancestors.size()) return std::nullopt;
-    if (!std::ranges::all_of(std::span(change.ancestors).first(distance), is_listable)) continue;
+    const auto ancestors = std::span(change.ancestors).first(distance);
+    if (!are_listable(ancestors)) continue;
     if (hides_files && !change.descriptor) return std::nullopt;
-    if (hides_files && !has_rights(change.descriptor, access::kVisibilityRights)) continue;
+    if (hides_files && !has_rights(change.descriptor, ancestors, access::kVisibilityRights))
+      continue;
     if (change.IsModification() && !events.empty() && events.back() == event) continue;
 
     events.push_back(std::move(event));

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,8 +26,10 @@ using Events = std::optional<std::vector<Event>>;
 // matching change on any node leads to an event or to an overflow.
 class Watch {
  public:
-  // Returns the rights that a descriptor gives the watch's user.
-  using AccessCheck = absl::FunctionRef<access::AccessMask(const access::SecurityDescriptor&)>;
+  // Returns the rights that a descriptor gives the watch's user below the given directories, which
+  // are in the order of Change::ancestors and below the watched one.
+  using AccessCheck = absl::FunctionRef<access::AccessMask(
+      const access::DescriptorPointer&, std::span<const access::DescriptorPointer>)>;
 
   Watch(ChannelTable& channels, WatchKey key);
   Watch(const Watch&) = delete;

@@ -22,18 +22,23 @@ bool HasIncompleteMode(const SecurityDescriptor& descriptor) {
   return HasAny(rights, kReadData) && !HasAny(rights, kExecute);
 }
 
-}  // namespace
-
-files::TreePointer MakePrivilegedTree(const files::Tree& tree) {
+files::TreePointer MakePrivilegedTreeAt(const files::Tree& tree, std::string home_path) {
   access::TokenOptions user = tree.token->GetOptions();
   user.has_backup_intent = true;
   auto privileged = std::make_unique<files::Tree>();
   privileged->options = tree.options;
+  privileged->options.home_path = std::move(home_path);
   privileged->options.is_read_only = false;
   privileged->options.blocked_names = nullptr;
   privileged->root = tree.root;
   privileged->token = privileged->options.token = std::make_shared<access::Token>(std::move(user));
   return privileged.release();
+}
+
+}  // namespace
+
+files::TreePointer MakePrivilegedTree(const files::Tree& tree) {
+  return MakePrivilegedTreeAt(tree, tree.options.home_path);
 }
 
 access::DescriptorUpdate MakePrivateDescriptor(const files::Tree& tree) {
@@ -90,8 +95,13 @@ Task<Status> PrepareDirectory(files::FileService& files, const files::Tree& priv
 }
 
 Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree) {
+  const files::TreePointer parent_tree = MakePrivilegedTreeAt(tree, /*home_path=*/"");
+  const auto parent = co_await files.QueryPathDescriptor(*parent_tree, "");
+  if (!parent) co_return parent.error();
+  const bool is_parent_writable =
+      HasAny(access::GetGrantedAccess(*tree.token, **parent), kAppendData);
   const auto belongs_to_user = [&](const SecurityDescriptor& descriptor) {
-    return files::IsHomeOfUser(tree, descriptor);
+    return files::IsHomeOfUser(tree, descriptor, is_parent_writable);
   };
   const files::TreePointer privileged_tree = MakePrivilegedTree(tree);
   const access::DescriptorUpdate descriptor = MakePrivateDescriptor(tree);

@@ -208,8 +208,10 @@ class Applier {
   }
 
   // A name that the plan could not give write access has it if the administrator has decided so.
+  // kEveryUser is no such decision: it includes each user of Samba's `read list`.
   void KeepDecidedWriters(const proto::ShareEntry& existing, SharePlan& share) {
     for (const std::string& name : existing.write_list()) {
+      if (name == identity::kEveryUser) continue;
       const auto is_name = [&](const std::string& other) {
         return identity::FoldName(other) == identity::FoldName(name);
       };

@@ -14,6 +14,17 @@ namespace {
 
 bool HidesEntries(const Tree& tree) { return HidesUnreadableEntries(tree, *tree.token); }
 
+// An event below `watched` has only the descriptor, in which a directory has entries to pass on.
+FilePermissions MakePermissions(const Directory& watched, access::DescriptorPointer descriptor) {
+  const bool is_directory = std::ranges::any_of(
+      access::GetEffectiveDacl(*descriptor),
+      [](const access::Ace& entry) { return entry.HasAnyFlag(access::Ace::kInheritable); });
+  return {.posix = {.is_directory = is_directory},
+          .descriptor = std::move(descriptor),
+          .is_stored = true,
+          .enforces_posix = watched.permissions.value().enforces_posix};
+}
+
 }  // namespace
 
 DirectoryWatch::DirectoryWatch(Services services, Handle& directory, WatchOptions options)
@@ -89,20 +100,16 @@ Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) 
 notification::Events DirectoryWatch::TakeEvents(std::size_t max_count,
                                                 const Result<Directory>& directory) {
   bool is_uncertain = false;
-  const auto get_access = [&](const access::SecurityDescriptor& descriptor) {
+  const auto get_access = [&](const access::DescriptorPointer& descriptor,
+                              std::span<const access::DescriptorPointer> ancestors) {
     if (!directory) {
       is_uncertain |= directory.error() != Status::kAccessDenied;
       return AccessMask::kNone;
     }
-    // An event has only the descriptor, in which a directory has entries to pass on.
-    const bool is_directory = std::ranges::any_of(
-        access::GetEffectiveDacl(descriptor),
-        [](const access::Ace& entry) { return entry.HasAnyFlag(access::Ace::kInheritable); });
-    return GetEntryAccess(*tree_, directory->limit,
-                          {.posix = {.is_directory = is_directory},
-                           .descriptor = std::make_shared<access::SecurityDescriptor>(descriptor),
-                           .is_stored = true,
-                           .enforces_posix = directory->permissions.value().enforces_posix});
+    PathLimit limit = directory->limit;
+    for (const access::DescriptorPointer& ancestor : std::views::reverse(ancestors))
+      ApplyDescendantLimit(*tree_, MakePermissions(*directory, ancestor), limit);
+    return GetEntryAccess(*tree_, limit, MakePermissions(*directory, descriptor));
   };
   notification::Events events = watch_->TakeEvents(max_count, get_access);
   if (!is_uncertain) return events;

@@ -28,6 +28,14 @@ Task<Result<AccessMask>> ResolveSourceAccess(PathResolver& resolver, const Tree&
   co_return GetMaximalAccess(tree, source);
 }
 
+bool HaveSameEntryLimit(const Directory& first, const Directory& second) {
+  const auto select_fields = [](const PathLimit& limit) {
+    return std::tuple(limit.entry_access, limit.inheriting_file_access,
+                      limit.inheriting_directory_access, limit.is_bypassing);
+  };
+  return select_fields(first.limit) == select_fields(second.limit);
+}
+
 // Returns true if `source` keeps the user from reading or writing what another path would allow.
 bool WithholdsData(const Tree& tree, const Handle& handle, const Location& source,
                    AccessMask path_access) {
@@ -71,6 +79,7 @@ Task<Status> AuthorizeSource(PathResolver& resolver, const Tree& tree, const Han
     is_allowed = HasAll(*access, kWriteAttributes | (new_access & kDataRights));
   } else {
     is_allowed = source.parent.GetKey() == directory.GetKey() ||
+                 (*access != kNone && HaveSameEntryLimit(source.parent, directory)) ||
                  !WithholdsData(tree, handle, source, *access);
   }
   co_return is_allowed ? Status::kSuccess : Status::kAccessDenied;

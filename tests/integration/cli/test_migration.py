@@ -227,6 +227,26 @@ def test_repetition_keeps_the_write_access_that_it_has_asked_for(start_cluster):
     assert (shares[0]["name"], shares[0]["write_list"]) == ("cad", ["staff"])
 
 
+def test_read_list_takes_the_write_access_of_every_user_from_an_existing_share(start_cluster):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "access", "data", "*", "write")
+    text = f"[data]\npath = {cluster.share_directory}\nread only = no\nread list = intern"
+    assert run_apply(cluster, input=text, check=False).returncode == 9
+    share, = json.loads(cluster.run_cli("share", "list", "--json").stdout)
+    assert "*" in share["read_list"] and "*" not in share["write_list"]
+
+
+@pytest.mark.parametrize("mode, is_created", [(0o755, True), (0o750, False)])
+def test_apply_creates_a_share_only_below_open_directories(start_cluster, memory_directory, mode,
+                                                           is_created):
+    cluster = start_cluster(1)
+    (memory_directory / "payroll").mkdir()
+    memory_directory.chmod(mode)
+    cluster.run_cli("migrate", "apply", "-", IGNORE_SHARESEC, check=is_created,
+                    input=f"[payroll]\npath = {memory_directory}/payroll")
+    assert ("payroll" in cluster.run_cli("share", "list").stdout) == is_created
+
+
 def test_apply_tells_users_from_groups(start_cluster):
     cluster = start_cluster(1)
     (cluster.directory / "storage/s").mkdir()

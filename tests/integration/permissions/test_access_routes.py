@@ -2,6 +2,7 @@
 
 import os
 import struct
+from pathlib import Path
 
 import pytest
 
@@ -56,6 +57,28 @@ def test_colleague_moves_a_file_out_of_a_saved_directory(root_site):
     save_directory(root_site, "allow:erik:modify")
     root_site.sessions["erik"].link(root_site.share, "plans/salaries", "copy")
     root_site.sessions["erik"].rename(root_site.share, "plans/salaries", "moved")
+
+
+@pytest.mark.parametrize("path", ["plans/offers", "plans/offers/bridge"])
+@pytest.mark.parametrize("options", [["--inherit"], PRIVATE])
+def test_later_grant_applies_below_a_listable_saved_directory(root_site, path, options):
+    site = root_site
+    save_directory(site, "allow:erik:read:none")
+    site.sessions["hanna"].mkdir(site.share, "plans/offers")
+    site.create_file("hanna", "plans/offers/bridge")
+    site.set_acl(path, "allow:erik:read", *options, "--recursive")
+    assert site.list_readers("plans/offers/bridge") == ["hanna", "erik"]
+    assert site.list_readers("plans/salaries") == ["hanna"]
+
+
+def test_directory_moves_within_a_saved_directory_that_withholds_its_files(root_site):
+    site, erik = root_site, root_site.sessions["erik"]
+    save_directory(site, "allow:erik:modify:directories")
+    for path in ("plans/drafts", "plans/2027"):
+        erik.mkdir(site.share, path)
+    erik.rename(site.share, "plans/drafts", "plans/2027/drafts")
+    with pytest.raises(godwit.AccessDenied):
+        erik.rename(site.share, "plans/2027", "2027")
 
 
 def test_handle_without_data_access_gets_no_file_out_of_a_closed_directory(checking_site,
@@ -142,6 +165,24 @@ def test_watch_reports_nothing_below_a_directory_without_traversal(checking_site
     assert collect_events(erik, file_id, 1) == [(ADDED, "listed")]
 
 
+@pytest.mark.parametrize("hides_entries", [False, True])
+def test_watch_from_above_applies_the_limit_of_a_saved_directory(root_site, connect_user,
+                                                                 hides_entries):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    save_directory(site, "allow:erik:read:none")
+    site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration",
+                         "yes" if hides_entries else "no")
+    hanna.mkdir(site.share, "cases")
+    hanna.rename(site.share, "cases", "plans/cases")
+    erik = connect_user(site, "erik")
+    file_id, _ = start_watch(erik, "", is_recursive=True)
+    site.create_file("hanna", "plans/cases/dismissal")
+    if hides_entries:
+        hanna.link(site.share, "plans/salaries", "plans/hidden")
+    site.create_file("hanna", "public")
+    assert collect_events(erik, file_id, 1) == [(ADDED, "public")]
+
+
 def test_listing_hides_the_files_of_a_directory_without_traversal(checking_site):
     site = checking_site
     site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration", "yes")
@@ -191,6 +232,19 @@ def test_right_to_delete_new_files_covers_those_without_a_descriptor(root_site, 
     else:
         with pytest.raises(godwit.AccessDenied):
             erik.delete(site.share, "latest")
+
+
+@pytest.mark.parametrize("create_entry", [Path.touch, Path.mkdir])
+def test_right_to_delete_new_files_spares_a_private_one_without_a_descriptor(root_site,
+                                                                             create_entry):
+    site = root_site
+    create_entry(site.directory / "diary", 0o700)
+    os.chown(site.directory / "diary", UIDS["hanna"], -1)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.set_acl("", *SHARED)
+    with pytest.raises(godwit.AccessDenied):
+        site.sessions["erik"].delete(site.share, "diary")
+    site.sessions["hanna"].delete(site.share, "diary")
 
 
 def test_denial_with_inherit_locks_nobody_out_of_a_share(root_site):

@@ -103,6 +103,9 @@ class AccessSweep:
             return True
         return False
 
+    def get_inode(self, path):
+        return (self.site.directory / path).stat().st_ino
+
     def list_files_at(self, path):
         return [file for file in self.access if file == path or file.startswith(f"{path}/")]
 
@@ -121,7 +124,9 @@ class AccessSweep:
         self.record_step("acl set", path, entries)
         self.site.cluster.run_cli("acl", "set", f"{self.site.share}/{path}", *entries,
                                   "allow:admin:full", check=False)
-        return dict.fromkeys(self.access, (None, ()))
+        inodes = {self.get_inode(file) for file in self.list_files_at(path)}
+        return {file: (None, ()) for file in self.access
+                if not path or self.get_inode(file) in inodes}
 
     def change_owner(self):
         path, user = self.choose_path(), self.random.choice(list(UIDS))
@@ -163,12 +168,13 @@ class AccessSweep:
         return {target + file[len(source):]: (file, ()) for file in files}
 
     def add_name(self):
-        """By a link or a move, its user gains no right that it has had through neither share."""
+        """By a link or a move, its user gains no right that it lacked in the request's share."""
         user, source = self.random.choice(list(UIDS)), self.random.choice(list(self.access))
         target = self.make_name(self.random.choice(["", *self.list_paths(True)]))
         self.run_requests(user, (self.random.choice(("link", "rename")), source, target))
-        self.access[target] = {(user, share, right) for _, share in self.clients
-                               for holder, _, right in self.access[source] if holder == user}
+        self.access[target] = self.access[source] | {
+            (user, share, right) for _, share in self.clients for right in (READ_DATA, WRITE_DATA)
+            if (user, self.site.share, right) in self.access[source]}
         return {target: (target, set(UIDS) - {user})}
 
     def save_file(self):

@@ -17,6 +17,7 @@ from smb.raw_client import Status, encode_text
 from smb.samba_programs import get_smb_address, run_smbclient
 
 DFS_GET_REFERRALS = 0x60194
+GUEST_UID = 65534
 UNIX_EPOCH_TICKS = 116444736000000000
 
 
@@ -92,6 +93,19 @@ def test_writable_directory_is_refused_if_a_colleague_owns_it(homes, owner_uid, 
     directory.mkdir()
     directory.chmod(0o777)
     os.chown(directory, owner_uid, GID)
+    assert ("NT_STATUS" not in homes.run_commands("lena", f"put {SOURCE} diary")) == is_accepted
+
+
+@pytest.mark.parametrize("owner_uid", [UIDS["erik"], GUEST_UID])
+@pytest.mark.parametrize("parent_mode, is_accepted", [(0o755, True), (0o777, False)])
+def test_directory_that_names_its_user_is_accepted_unless_anybody_could_create_it(
+        homes, owner_uid, parent_mode, is_accepted):
+    directory = homes.directory / "lena"
+    directory.mkdir(0o700)
+    os.chown(directory, owner_uid, GID)
+    subprocess.run(["setfacl", "-m", f"u:{UIDS['lena']}:rwx", directory], check=True)
+    homes.directory.chmod(parent_mode)
+    homes.cluster.run_cli("share", "refresh", homes.name)
     assert ("NT_STATUS" not in homes.run_commands("lena", f"put {SOURCE} diary")) == is_accepted
 
 

@@ -26,6 +26,14 @@ def offer_site(site):
     return site
 
 
+def test_entry_with_every_right_but_delete_keeps_the_bypass(root_site, hr_group):
+    site = root_site
+    site.run_smbclient("hanna", f"mkdir hr; mkdir hr/2027; put {SOURCE} hr/2027/offer")
+    site.set_acl("hr", "allow:admin:full", "allow:hr:0x1E01FF", "--recursive")
+    site.set_acl("hr/2027/offer", "allow:erik:read", "--inherit")
+    assert site.can_read("erik", "hr/2027/offer")
+
+
 def test_file_below_closed_directories_needs_only_its_own_entries(offer_site, connect_user):
     site = offer_site
     assert site.list_readers("hr/2027/offer") == ["hanna", "erik"]

@@ -55,6 +55,19 @@ def test_file_in_a_drop_box_gives_no_group_right_to_all_users(root_site, gid, ha
         site.sessions["erik"].listdir(site.share, "inbox/attachments")
 
 
+@pytest.mark.parametrize("entry, expected_readers", [("o::x", ["lena"]), (f"g:{GID}:x", ["lena"]),
+                                                     ("o::-", ["hanna", "lena"])])
+def test_new_file_admits_a_named_group_only_if_nobody_else_can_traverse(root_site, hr_group, entry,
+                                                                        expected_readers):
+    site = root_site
+    create_posix_directory(site, "hr", 0, 0o750)
+    subprocess.run(["setfacl", "-m", f"g:{hr_group}:rwx,{entry}", site.directory / "hr"],
+                   check=True)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.create_file("lena", "hr/plan")
+    assert site.list_readers("hr/plan") == expected_readers
+
+
 def test_user_creates_a_file_in_a_directory_whose_group_cannot(root_site, hr_group):
     create_posix_directory(root_site, "survey", hr_group, 0o717)
     root_site.create_file("erik", "survey/answer")

@@ -23,7 +23,8 @@ using testing::SizeIs;
 
 constexpr auto kOverflow = std::nullopt;
 
-access::AccessMask GrantAllAccess(const access::SecurityDescriptor& /*descriptor*/) {
+access::AccessMask GrantAllAccess(const access::DescriptorPointer& /*descriptor*/,
+                                  std::span<const access::DescriptorPointer> /*ancestors*/) {
   return access::AccessMask::kFileAll;
 }
 

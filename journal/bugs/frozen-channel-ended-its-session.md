@@ -6,7 +6,8 @@
 
 **Cause.** The move can have copied a request that only that channel could continue, so every frozen channel counted as essential.
 
-**Fix.** Only a channel with a waiting lock or a partly executed compound does. For those, the destination would have to cancel or
-undo a request whose frame never arrives; that remains open.
+**Fix.** The destination cancels or undoes each lock request whose frame has not arrived, and the source cancels it if the move is
+aborted. The session still ends if the channel has a partly executed compound, whose handles nobody could report, or if its socket is
+closed at the instant of the export.
 
 **Test.** `test_session_outlives_a_frozen_channel` in tests/integration/smb/test_connection_move_faults.py.

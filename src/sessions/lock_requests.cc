@@ -17,12 +17,14 @@ locking::RangeLock GetRangeLock(const files::LockElement& element) {
   return {element.range, is_shared ? locking::RangeMode::kShared : locking::RangeMode::kExclusive};
 }
 
+files::LockElement MakeUnlock(locking::RangeLock lock) {
+  return {lock.range, files::LockElement::kUnlock, lock.mode == locking::RangeMode::kShared};
+}
+
 std::vector<files::LockElement> MakeUnlocks(std::span<const files::LockElement> locks) {
   std::vector<files::LockElement> unlocks;
-  for (const files::LockElement& lock : locks) {
-    const bool is_shared = (lock.flags & files::LockElement::kShared) != 0;
-    unlocks.push_back({lock.range, files::LockElement::kUnlock, is_shared});
-  }
+  unlocks.reserve(locks.size());
+  for (const files::LockElement& lock : locks) unlocks.push_back(MakeUnlock(GetRangeLock(lock)));
   return unlocks;
 }
 
@@ -289,17 +291,28 @@ Task<> LockRequests::CancelOrphanedWaiters() {
   }
 }
 
+Task<> LockRequests::DropImportedRequest(RequestId request_id) {
+  // A further move takes the request along, and the session's end undoes it too.
+  while (session_.is_quiesced || (!session_.has_ended && !waiters_.at(request_id).outcome)) {
+    if (!session_.is_quiesced) Cancel(request_id);
+    if (session_.is_quiesced || !waiters_.at(request_id).outcome) co_await session_.change.Wait();
+  }
+  if (session_.has_ended) co_return;
+  const Waiter waiter = waiters_.at(request_id);
+  waiters_.erase(request_id);
+  if (!*waiter.outcome || !waiter.lock) co_return;
+  const files::LockElement unlock = MakeUnlock(*waiter.lock);
+  std::ignore = co_await ChangeLocks(waiter.handle_id, {&unlock, 1});
+}
+
 Task<> LockRequests::UndoUnansweredGrant(RequestId request_id) {
   Waiter& waiter = waiters_.at(request_id);
   const DurableHandlePointer handle = durable_table_.Find(waiter.handle_id);
   if (!handle || handle->is_discarded || !*waiter.outcome || !waiter.lock) co_return;
   waiter.outcome = Fail(Status::kRangeNotLocked);
-  const bool is_shared = waiter.lock->mode == locking::RangeMode::kShared;
-  const files::LockElement element{
-      waiter.lock->range, is_shared ? files::LockElement::kShared : files::LockElement::kExclusive};
-  const std::vector<files::LockElement> unlocks = MakeUnlocks({&element, 1});
-  std::ignore = co_await ChangeDurableLocks(handle, files_.ChangeLocks(*handle->handle, unlocks),
-                                            unlocks, {});
+  const files::LockElement unlock = MakeUnlock(*waiter.lock);
+  std::ignore = co_await ChangeDurableLocks(
+      handle, files_.ChangeLocks(*handle->handle, {&unlock, 1}), {&unlock, 1}, {});
 }
 
 Task<> LockRequests::ImportWaiter(

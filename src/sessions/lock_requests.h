@@ -68,6 +68,8 @@ class LockRequests {
   void ImportOutcome(RequestId request_id, Waiter waiter) { waiters_[request_id] = waiter; }
   Task<> ImportWaiter(RequestId request_id, Waiter waiter,
                       Function<Task<Result<Version>>(records::LockWait& wait)> continuation);
+  // For an imported request that no client will repeat. Cancels it, or releases its lock.
+  Task<> DropImportedRequest(RequestId request_id);
   // Ends the requests of the handles that are no longer open.
   Task<> CancelOrphanedWaiters();
 

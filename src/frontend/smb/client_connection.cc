@@ -292,7 +292,8 @@ void ClientConnection::Reset() {
   };
   if (std::ranges::any_of(sessions_, survives)) {
     server_.lost_channels.push_back(*this);
-    CancelRequests();
+    // The move decides which node cancels a request that it has copied; see ConnectionMover.
+    if (frame_gate_.GetPhase() != MovePhase::kFrozen) CancelRequests();
   }
   for (const auto& [id, session] : std::exchange(sessions_, {}))
     session->channels.HandleLoss(*this);

@@ -127,6 +127,7 @@ class ClientConnection final
     return sessions::RequestId{message_id + async_id_mask_ / 2};
   }
   void CancelRequest(std::uint64_t message_id);
+  void CancelRequests();
   // Runs the request's CancelScope, if it has one, without making it IsCancelled.
   void InterruptRequest(std::uint64_t message_id);
   // From the arrival of a request that can wait to its response, a CANCEL for it is remembered.
@@ -176,7 +177,6 @@ class ClientConnection final
 
   bool CanAddSession();
   bool HasAwaitedBreak();
-  void CancelRequests();
   // Passes the frame that awaits its turn, if any, to `frame_gate_`.
   void ReleaseHeldFrame();
   void StartFrame(std::unique_ptr<RequestFrame> frame, std::unique_ptr<FrameProgress> progress);

@@ -178,7 +178,7 @@ class Compound final : public FrameGate::StartedFrame {
 
   const RequestFrame& GetFrame() const override { return frame_; }
 
-  bool CanBeDropped() const override { return is_suspended_ && index_ == 0; }
+  bool CanBeDropped() const override { return index_ == 0; }
 
   bool Suspend() override {
     if (is_suspended_) return true;

@@ -1,5 +1,6 @@
 #include "frontend/smb/connection_mover.h"
 
+#include <set>
 #include <thread>
 
 #include <absl/functional/function_ref.h>
@@ -45,6 +46,8 @@ class ConnectionMover::ImportedConnections final : public Arrival {
 
   void Attach() override {
     mover_.Freeze(address_);
+    std::set<sessions::RequestId> continued_ids;
+    std::set<SessionId> session_ids;
     for (auto& [client_address, socket, state] : connections_) {
       CountBulkStep();
       platform::StartImportedSocket(*socket);
@@ -52,10 +55,27 @@ class ConnectionMover::ImportedConnections final : public Arrival {
           mover_.create_connection_(*std::move(socket), ConnectionState::CreateCodec(state));
       ConnectionState::Import(state, *connection);
       mover_.server_.environment.counters.Increment("smb.imported_connections");
+      for (const std::uint64_t id : connection->GetFrameGate().ListContinuedRequests())
+        continued_ids.insert(connection->GetRequestId(id));
+      for (const SessionId id : connection->ListEstablishedSessions()) session_ids.insert(id);
     }
+    for (const SessionId id : session_ids)
+      DropLostRequests(mover_.server_.sessions.FindSession(id), continued_ids);
   }
 
  private:
+  // Ends the lock requests of the channels that were lost while they were frozen.
+  void DropLostRequests(const sessions::SessionPointer& session,
+                        const std::set<sessions::RequestId>& continued_ids) {
+    const auto drop_request = [](sessions::SessionPointer owner, sessions::RequestId id) -> Task<> {
+      co_await owner->GetLocks().DropImportedRequest(id);
+    };
+    // The session is quiesced, so no task changes its waiters yet.
+    for (const auto& [id, waiter] : session->GetLocks().GetWaiters()) {
+      if (!continued_ids.contains(id)) mover_.server_.requests.Spawn(drop_request(session, id));
+    }
+  }
+
   ConnectionMover& mover_;
   std::string address_;
   std::vector<MovingConnection> connections_;
@@ -196,6 +216,11 @@ std::unique_ptr<ConnectionMover::Arrival> ConnectionMover::Import(std::string ad
 
 void ConnectionMover::Resume(const std::string& address) {
   phases_.erase(address);
+  std::vector<ClientConnectionPointer> lost_channels;
+  for (ClientConnection& connection : server_.lost_channels) {
+    if (connection.GetLocalAddress() == address) lost_channels.emplace_back(&connection);
+  }
+  for (const ClientConnectionPointer& connection : lost_channels) connection->CancelRequests();
   const auto resume_frames = [](ClientConnectionPointer connection) -> Task<> {
     co_await connection->GetFrameGate().Resume();
   };

@@ -107,4 +107,12 @@ void FrameGate::ImportFrames(const proto::smb::Connection& state) {
   on_change_();
 }
 
+std::vector<std::uint64_t> FrameGate::ListContinuedRequests() const {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [frame, progress] : held_frames_) {
+    if (progress) ids.push_back(frame->requests.at(progress->request_index()).header.message_id);
+  }
+  return ids;
+}
+
 }  // namespace godwit::frontend::smb

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <vector>
 
 #include <boost/intrusive/list.hpp>
 
@@ -35,7 +36,8 @@ class FrameGate {
     // request to give up a wait.
     virtual bool Suspend() = 0;
     virtual const RequestFrame& GetFrame() const = 0;
-    // Returns true if it has had no effect. Requires: Suspend has returned true.
+    // Returns true if at most its queued lock request has had an effect. Requires: Suspend has
+    // returned true.
     virtual bool CanBeDropped() const = 0;
     // First sends the finished responses. Requires: Suspend has returned true.
     virtual void ExportProgress(FrameProgress& progress) = 0;
@@ -52,8 +54,7 @@ class FrameGate {
   void AddFrame(std::unique_ptr<RequestFrame> frame);
   void AddStartedFrame(StartedFrame& frame) { started_frames_.push_back(frame); }
   bool HasStartedFrames() const { return !started_frames_.empty(); }
-  // Returns true unless a move has copied a lock request or a handle that only its frame can
-  // report.
+  // Returns true unless a move may have copied a handle that only its frame can report.
   bool CanDropFrames() const {
     return phase_ != MovePhase::kFrozen ||
            std::ranges::all_of(started_frames_, &StartedFrame::CanBeDropped);
@@ -77,6 +78,8 @@ class FrameGate {
   void ExportStartedFrames(proto::smb::Connection& state);
   void ExportHeldFrames(proto::smb::Connection& state) const;
   void ImportFrames(const proto::smb::Connection& state);
+  // Returns the MessageIds of the imported requests that another node has started.
+  std::vector<std::uint64_t> ListContinuedRequests() const;
 
  private:
   struct HeldFrame;

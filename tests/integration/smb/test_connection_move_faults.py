@@ -13,7 +13,7 @@ import local_cluster
 from fault.runner.injector import create_control
 from local_cluster import get_program_path, is_process_stopped, wait_until
 from smb.channel_client import ChannelClient
-from smb.raw_client import Status
+from smb.raw_client import UNLOCK, Status
 from smb.samba_programs import get_credentials
 from smb.test_connection_moves import MovingAddress, find_holder, queue_lock
 from smb.test_durable_handles import PATHS, check_restored, open_and_lock
@@ -87,8 +87,7 @@ def test_durable_handle_survives_a_crash_during_its_move(
         assert client.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND
 
 
-@pytest.mark.parametrize("has_waiting_lock", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=ConnectionError, reason="the move has copied the channel's request"))])
+@pytest.mark.parametrize("has_waiting_lock", [False, True])
 def test_session_outlives_a_frozen_channel(control, start_cluster, connect_smb, connect_socket,
                                            has_waiting_lock):
     cluster = start_cluster(2, arguments=["--set", "smb.multichannel=true"])
@@ -108,4 +107,5 @@ def test_session_outlives_a_frozen_channel(control, start_cluster, connect_smb, 
         channel.close()
         os.kill(pid, signal.SIGCONT)
     assert find_holder(cluster, address) == 0
-    assert first.write_data(file_id, 0, b"x") == Status.SUCCESS
+    assert first.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
+    wait_until(lambda: first.lock_range(file_id) == Status.SUCCESS)

@@ -401,7 +401,7 @@ def test_channels_that_come_and_go_during_moves_leave_no_lock(cluster, moving, e
                     file_id = first.open_file(path)
                     assert status == Status.SUCCESS
                     queue_lock(channel, file_id)
-            except ConnectionError:  # A frozen channel with a lock request ends its session.
+            except ConnectionError:  # The export can precede the notice of a channel's loss.
                 first = None
     assert_no_waiting_lock_is_left(cluster, other, other_id, path)
 

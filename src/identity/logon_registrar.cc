@@ -11,8 +11,8 @@ constexpr std::size_t kMaxCheckedSidCount = 8192;
 
 constexpr Duration kBatchDelay = 5ms;
 // An administrator's changes do not yield, and an outage makes a commit's duration meaningless.
-constexpr Duration kMaxYieldDuration = 5s;
-constexpr Duration kMaxQuietPeriod = 1s;
+constexpr Duration kMaxYieldDuration = 10s;
+constexpr Duration kMaxQuietPeriod = 2s;
 
 }  // namespace
 
@@ -46,13 +46,14 @@ Task<> LogonRegistrar::CommitRequests() {
 }
 
 // Every node's transaction conflicts with all others, and the same nodes would always arrive first.
-// So a node that has committed waits until the others' repetitions have ended.
+// So a node that has committed waits until the others' repetitions have ended. Each takes a
+// commit for its failure, and one for its success.
 Task<> LogonRegistrar::YieldToOtherNodes(Duration commit_duration) {
   const Time deadline = environment_.scheduler.GetTime() + kMaxYieldDuration;
   std::uint64_t version = 0;
   do {
     version = registry_.GetVersion();
-    co_await SleepFor(environment_.scheduler, std::min(commit_duration * 3 / 2, kMaxQuietPeriod));
+    co_await SleepFor(environment_.scheduler, std::min(3 * commit_duration, kMaxQuietPeriod));
   } while (registry_.GetVersion() != version && environment_.scheduler.GetTime() < deadline);
 }
 

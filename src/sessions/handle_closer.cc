@@ -309,6 +309,8 @@ bool HandleCloser::SuspendHandle(HandleTable::Entry& entry) {
 
 Task<Status> HandleCloser::CloseTree(TreeId tree_id) {
   std::vector<HandleId> handle_ids = handles_.TakeIdsInTree(tree_id);
+  // It releases nothing that could protect another request, and each of those has its own response.
+  if (handle_ids.empty()) co_return Status::kSuccess;
   co_await WaitForMultiStepRequests();
   co_return co_await CloseOrphanedHandles(std::move(handle_ids), CloseMode::kDurable,
                                           DurableHandles::kClose);

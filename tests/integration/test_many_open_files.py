@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import wait_until
@@ -42,3 +43,19 @@ def test_locks_are_released_while_a_killed_node_closes_its_files(start_slow_clus
         close.wait_until_blocked()
         waiter.result(60)
         assert Path(f"/proc/{pid}").exists()
+
+
+def test_change_in_a_deep_directory_holds_no_descriptor_per_name(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    cluster.restart_with_descriptor_limit(512)  # It caches about 130 directories.
+    path = "d/" * 300 + "last"
+    (storage.backing_directory / "data" / path).mkdir(parents=True)
+    session = connect(cluster)
+    session.open("data", f"{path}/first", "rw", "", "create")
+    descriptors = Path(f"/proc/{cluster.get_node_status(0)['pid']}/fd")
+    rule = storage.add_rule("lookup", path="*/last", block=True)
+    with ThreadPoolExecutor() as pool, rule:
+        creation = pool.submit(session.open, "data", f"{path}/second", "rw", "", "create")
+        rule.wait_until_blocked()
+        wait_until(lambda: len(os.listdir(descriptors)) < 250, description="few descriptors")
+    creation.result()

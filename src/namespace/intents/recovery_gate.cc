@@ -22,7 +22,7 @@ records::ScopedLock RecoveryGate::BlockKey(const Step& step, records::RecordKey 
 }
 
 records::ScopedLock RecoveryGate::BlockTrees(const Step& step, std::uint32_t file_system_id,
-                                             std::string path, Ancestors ancestors) {
+                                             std::string path, const Ancestors& ancestors) {
   std::vector<decltype(tree_ancestors_)::iterator> positions;
   for (const std::uint64_t inode : ancestors)
     positions.push_back(tree_ancestors_.emplace(std::pair(file_system_id, inode), &step));

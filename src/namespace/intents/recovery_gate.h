@@ -34,7 +34,7 @@ class RecoveryGate {
   // Marks the trees that contain the absolute `path`. Its `ancestors` cover other mounts, but can
   // be incomplete.
   records::ScopedLock BlockTrees(const Step& step, std::uint32_t file_system_id, std::string path,
-                                 Ancestors ancestors);
+                                 const Ancestors& ancestors);
 
   // Fails the waits for `step` that began before `time`, when a failed attempt of it did.
   void RefuseWaiters(Step& step, Time time);

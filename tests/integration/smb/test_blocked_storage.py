@@ -147,3 +147,15 @@ def test_blocked_close_keeps_no_other_sessions_durable_handle_from_its_handover(
         time.sleep(20)  # The handover starts after 10 s, and the node would exit after 30 s.
         os.kill(pid, signal.SIGKILL)
     assert connect_leasing(cluster, 0).reconnect_handle("locked", handle).status == Status.SUCCESS
+
+
+def test_disconnection_of_an_idle_tree_passes_a_blocked_write(slow_cluster, connect_smb):
+    cluster, storage = slow_cluster
+    client = connect_smb(cluster)
+    blocked_id = client.open_file("blocked")
+    with storage.add_rule("write", path="data/blocked", block=True):
+        client.send_request(Command.WRITE, encode_write(blocked_id, 0, b"data"))
+        assert client.receive_response().status == Status.PENDING
+        assert client.connect_tree() == Status.SUCCESS
+        assert client.execute_request(Command.TREE_DISCONNECT, EMPTY_BODY).status == Status.SUCCESS
+    assert client.receive_response().status == Status.SUCCESS

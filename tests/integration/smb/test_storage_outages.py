@@ -17,17 +17,12 @@ def read_log(cluster, node_id):
     return "".join(path.read_text() for path in cluster.directory.glob(f"nodes/{node_id}/*.log"))
 
 
-def lock_new_file(client):
-    file_id = client.open_file("file")
-    assert client.lock_range(file_id) == Status.SUCCESS
-    return file_id
-
-
 def test_logon_in_an_outage_keeps_the_other_session_of_its_connection(
         start_slow_cluster, connect_smb):
     cluster, storage = start_slow_cluster(1, arguments=["--set=cluster.confirm_lease=false"])
     client = connect_smb(cluster)
-    file_id = lock_new_file(client)
+    file_id = client.open_file("file")
+    assert client.lock_range(file_id) == Status.SUCCESS
     first_session = client.session_id, client.session_key
     client.session_id, client.session_key = 0, None
     token, _ = answer_challenge(client.request_challenge(), "", "", "", "")
@@ -45,7 +40,7 @@ def test_logon_in_an_outage_keeps_the_other_session_of_its_connection(
 def test_move_outlasts_an_outage(start_slow_cluster, connect_smb, is_stop):
     cluster, storage = start_slow_cluster()
     client = connect_smb(cluster, 1)
-    file_id = lock_new_file(client)
+    file_id = client.open_file("file")  # A lock would make a stop wait anyway.
     for node_id in (0, 2):
         connect_smb(cluster, node_id)
     pid = cluster.get_node_status(1)["pid"]
@@ -66,4 +61,4 @@ def test_move_outlasts_an_outage(start_slow_cluster, connect_smb, is_stop):
             time.sleep(36 if is_stop else 20)  # A stop has 30 s, and a moved address 15 s.
             storage.set_delay(0)
     wait_until(lambda: not cluster.get_node_status(1)["public_addresses"], 60)
-    assert client.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
+    assert client.lock_range(file_id) == Status.SUCCESS

@@ -72,6 +72,9 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
   const auto response = co_await RunNodeAction(context, NodeActionRequest::RESTART, node.id());
   if (!response) co_return Fail(response.error());
   const Time deadline = platform::ReadBootClock() + kHandoverTimeout + context.timeout;
+  // A handover that cannot complete gets no more than a timeout that is long enough for most.
+  const Time stop_deadline =
+      platform::ReadBootClock() + std::max<Duration>(context.timeout, 2 * kHandoverTimeout);
   bool is_stopping = false;
   while (platform::ReadBootClock() < deadline) {
     co_await SleepFor(context.session.GetLoop(), kConfigurationPollInterval);
@@ -80,6 +83,7 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
     const auto successor = std::ranges::find(status->nodes(), node.id(), &NodeStatus::id);
     if (successor == status->nodes().end()) continue;
     is_stopping = successor->incarnation() == node.incarnation();
+    if (is_stopping && platform::ReadBootClock() >= stop_deadline) break;
     if (is_stopping) continue;
     // A drained node that serves, because no member is enabled, remains "draining".
     const std::string& state = successor->state();

@@ -1,14 +1,16 @@
-# A share can export a node's secrets or the cluster directory
+# A share could export a node's secrets or the cluster directory
 
 **Found by** an independent test (a model) of the operator's tools.
 
-**Symptom.** `share add` accepts a node's configuration directory, and a second mount of the cluster directory.
+**Symptom.** `share add` accepted a node's configuration directory, so an administrator's password sufficed to read
+`cluster.secret`. Through a second mount, an ordinary user renamed the cluster directory.
 
-**Cause.** `share add` accepts any directory of the host, and compares only its path with the cluster directory's. An
-administrator owns root's files, and so reads `cluster.secret`. Through a second mount, an ordinary user renamed the cluster
-directory.
+**Cause.** Only the path of the cluster directory was compared.
 
-**Open.** Not attempted. Refusing the configuration's directory alone would leave the rest of the host.
+**Fix.** A share may not overlap the configuration, the secret, the private key or the state of the node that adds it. The
+cluster directory is also recognized by its inode number and that of its log, which every mount has. Other directories of the host
+can still be exported, as with any file server.
 
-**Expected failures.** `test_share_gives_no_access_to_the_cluster_secret`,
-`test_share_contains_no_second_mount_of_the_cluster_directory`.
+**Cost.** Two lookups for each component of both paths, in `share add`.
+
+**Test.** `tests/integration/administration/test_share_paths.py`.

@@ -43,14 +43,12 @@ krb5_error_code DeriveKey(const KerberosContext& context, krb5_principal account
   return 0;
 }
 
-}  // namespace
-
-Result<proto::PendingPassword, std::string> GeneratePassword(
-    const identity::DomainCredentials& credentials) {
+// Returns the keys of `password` that follow those of `credentials.keytab`.
+Result<proto::Keytab, std::string> DeriveKeys(const KerberosContext& context,
+                                              const identity::DomainCredentials& credentials,
+                                              const std::string& password) {
   const std::string& principal = credentials.domain.principal();
-  const auto context = KerberosContext::Create();
-  if (!context) return Fail(context.error());
-  const auto account = ParsePrincipal(*context, principal);
+  const auto account = ParsePrincipal(context, principal);
   if (!account) return Fail(account.error());
   std::uint32_t version = 0;
   std::set<krb5_enctype> types;
@@ -58,34 +56,49 @@ Result<proto::PendingPassword, std::string> GeneratePassword(
     version = std::max(version, key.version());
     if (krb5_c_valid_enctype(key.encryption_type())) types.insert(key.encryption_type());
   }
-  proto::PendingPassword pending;
-  // The prefix satisfies a rule of complexity, whatever follows.
-  pending.set_password("Aa1-" +
-                       absl::Base64Escape(platform::GenerateRandomBytes(kRandomByteCount)));
+  proto::Keytab keytab;
   for (const krb5_enctype type : types) {
     proto::KerberosKey key;
     key.set_principal(principal);
     key.set_version(version + 1);
     key.set_encryption_type(type);
-    const krb5_error_code code = DeriveKey(*context, account->get(), pending.password(), key);
-    if (code == 0) *pending.mutable_keytab()->add_keys() = std::move(key);
+    const krb5_error_code code = DeriveKey(context, account->get(), password, key);
+    if (code == 0) *keytab.add_keys() = std::move(key);
     if (code != 0 && code != KRB5KDC_ERR_ETYPE_NOSUPP) {
       return Fail(fmt::format("cannot derive a key of principal={:?}: {}", principal,
-                              context->DescribeError(code)));
+                              context.DescribeError(code)));
     }
   }
-  if (pending.keytab().keys().empty())
+  if (keytab.keys().empty())
     return Fail(fmt::format("the controller offers no key type for principal={:?}", principal));
-  return pending;
+  return keytab;
 }
 
-Result<void, std::string> ApplyPendingPassword(const identity::DomainCredentials& credentials) {
+}  // namespace
+
+Result<proto::PendingPassword, std::string> GeneratePassword(
+    const identity::DomainCredentials& credentials) {
+  const auto context = KerberosContext::Create();
+  if (!context) return Fail(context.error());
+  proto::PendingPassword pending;
+  // The prefix satisfies a rule of complexity, whatever follows.
+  pending.set_password("Aa1-" +
+                       absl::Base64Escape(platform::GenerateRandomBytes(kRandomByteCount)));
+  return DeriveKeys(*context, credentials, pending.password()).map([&](proto::Keytab keytab) {
+    *pending.mutable_keytab() = std::move(keytab);
+    return pending;
+  });
+}
+
+Result<proto::Keytab, std::string> ApplyPendingPassword(
+    const identity::DomainCredentials& credentials) {
   const std::string& principal = credentials.domain.principal();
   const auto context = KerberosContext::Create();
   if (!context) return Fail(context.error());
   const auto ticket = RequestTicket(*context, principal, credentials.keytab, "kadmin/changepw");
   if (!ticket) {
-    if (LogOnWithKeytab(principal, credentials.pending.keytab())) return {};
+    auto keytab = DeriveKeys(*context, credentials, credentials.pending.password());
+    if (keytab && LogOnWithKeytab(principal, *keytab)) return keytab;
     return Fail(ticket.error());
   }
   int result = 0;
@@ -97,7 +110,8 @@ Result<void, std::string> ApplyPendingPassword(const identity::DomainCredentials
   };
   const krb5_error_code code = krb5_change_password(
       **context, ticket->get(), credentials.pending.password().c_str(), &result, &name, &details);
-  if (code == 0 && result == KRB5_KPASSWD_SUCCESS) return {};
+  if (code == 0 && result == KRB5_KPASSWD_SUCCESS)
+    return DeriveKeys(*context, credentials, credentials.pending.password());
   return Fail(
       fmt::format("cannot change the password of principal={:?}: {}", principal,
                   code != 0 ? context->DescribeError(code) : std::string(name.data, name.length)));

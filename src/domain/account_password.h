@@ -13,6 +13,7 @@ Result<proto::PendingPassword, std::string> GeneratePassword(
     const identity::DomainCredentials& credentials);
 
 // See DomainBackend::ApplyPendingPassword.
-Result<void, std::string> ApplyPendingPassword(const identity::DomainCredentials& credentials);
+Result<proto::Keytab, std::string> ApplyPendingPassword(
+    const identity::DomainCredentials& credentials);
 
 }  // namespace godwit::domain

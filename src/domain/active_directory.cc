@@ -81,8 +81,8 @@ auto ActiveDirectory::GeneratePassword(Credentials credentials) -> Answer<proto:
   });
 }
 
-auto ActiveDirectory::ApplyPendingPassword(Credentials credentials) -> Answer<void> {
-  return AskController<void>(credentials, [credentials](DirectoryConnection&) {
+auto ActiveDirectory::ApplyPendingPassword(Credentials credentials) -> Answer<proto::Keytab> {
+  return AskController<proto::Keytab>(credentials, [credentials](DirectoryConnection&) {
     return domain::ApplyPendingPassword(*credentials);
   });
 }

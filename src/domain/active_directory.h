@@ -30,7 +30,7 @@ class ActiveDirectory final : public identity::DomainBackend {
                                                    identity::NtlmExchange exchange) override;
   Answer<identity::DomainDescription> DescribeDomain(Credentials credentials) override;
   Answer<proto::PendingPassword> GeneratePassword(Credentials credentials) override;
-  Answer<void> ApplyPendingPassword(Credentials credentials) override;
+  Answer<proto::Keytab> ApplyPendingPassword(Credentials credentials) override;
   Answer<AccountList> FindAccounts(Credentials credentials,
                                    std::vector<std::string> queries) override;
 

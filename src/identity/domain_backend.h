@@ -73,8 +73,8 @@ class DomainBackend {
   virtual Answer<proto::PendingPassword> GeneratePassword(DomainCredentialsPointer credentials) = 0;
 
   // Gives the account `credentials->pending`, unless it already has that. After a failure it can
-  // have either password.
-  virtual Answer<void> ApplyPendingPassword(DomainCredentialsPointer credentials) = 0;
+  // have either password. Returns its keys: a renamed account's salt changes with its password.
+  virtual Answer<proto::Keytab> ApplyPendingPassword(DomainCredentialsPointer credentials) = 0;
 
   // Returns one element per query, which is a SID, an account name or a user principal name.
   virtual Answer<AccountList> FindAccounts(DomainCredentialsPointer credentials,

@@ -187,19 +187,19 @@ Task<AdminResult> DomainMembership::RotatePassword() {
   const auto credentials = co_await StorePendingPassword();
   if (!credentials) co_return Fail(credentials.error());
   const proto::PendingPassword& pending = (*credentials)->pending;
-  if (const auto applied = co_await backend_->ApplyPendingPassword(*credentials); !applied) {
+  const auto keytab = co_await backend_->ApplyPendingPassword(*credentials);
+  if (!keytab) {
     co_return FailRequest(Status::kLogonFailure, "{}; logons continue, so repeat this later",
-                          applied.error());
+                          keytab.error());
   }
   const auto committed = co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {
     const auto current = GetCredentials(records);
-    if (current && (*current)->keytab.SerializeAsString() == pending.keytab().SerializeAsString())
-      return {};
+    if (current && (*current)->keytab.SerializeAsString() == keytab->SerializeAsString()) return {};
     if (!current || (*current)->pending.password() != pending.password())
       return FailRequest(Status::kRetry, "another command has changed the domain's keys");
     proto::DomainRecord domain = (*current)->domain;
     domain.set_sealed_previous_keytab(domain.sealed_keytab());
-    domain.set_sealed_keytab(SealMessage(registry_.GetCryptography(), pending.keytab()));
+    domain.set_sealed_keytab(SealMessage(registry_.GetCryptography(), *keytab));
     domain.clear_sealed_pending_password();
     records.PutRecord(kDomain, "", domain);
     return {};

@@ -18,7 +18,8 @@ Task<RequestResult<>> Registry::CommitChange(Change change, std::uint64_t guard_
 
 Task<RequestResult<ShareDirectory>> Registry::InspectDirectory(const std::string& path) {
   return dependencies_.storage.Run(MakeRootJobKey(path), [this, path](FileSystem& file_system) {
-    return InspectShareDirectory(file_system, path, dependencies_.cluster_directory);
+    return InspectShareDirectory(file_system, path, dependencies_.cluster_directory,
+                                 dependencies_.private_paths);
   });
 }
 

@@ -29,6 +29,8 @@ struct Dependencies {
   std::function<Task<bool>()> advance_generation;
   // Runs in a Storage job before a directory gets a volume ID. Empty like `find_volume_use`.
   std::function<SystemResult<>(FileSystem&, Descriptor)> prepare_root_change;
+  // The node's configuration, secrets and state, without symbolic links. No share may overlap them.
+  std::vector<std::string> private_paths;
 };
 
 // For a job on a share's directory, of which clients can cause any number.

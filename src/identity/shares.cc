@@ -54,6 +54,30 @@ SystemResult<FileMetadata> GetMetadataWithoutLinks(FileSystem& file_system,
       });
 }
 
+// A second mount has another path and can have another device, but it has the same inode numbers.
+bool OverlapsOtherMount(FileSystem& file_system, const std::string& path,
+                        const std::string& cluster_directory) {
+  const auto read_inodes = [&](const std::string& directory) {
+    return GetMetadataWithoutLinks(file_system, directory + ".").and_then([&](const auto& parent) {
+      return GetMetadataWithoutLinks(file_system, directory + "log").map([&](const auto& log) {
+        return std::pair(parent.inode, log.inode);
+      });
+    });
+  };
+  const std::string share = NormalizeDirectory(path);
+  const std::string cluster = NormalizeDirectory(cluster_directory);
+  const auto inodes = read_inodes(cluster);
+  if (!inodes) return false;
+  for (std::size_t index = 0; index < share.size(); ++index) {
+    if (share[index] == '/' && read_inodes(share.substr(0, index + 1)) == inodes) return true;
+  }
+  for (std::size_t index = 0; index + 1 < cluster.size(); ++index) {
+    if (cluster[index] == '/' && read_inodes(share + cluster.substr(index + 1)) == inodes)
+      return true;
+  }
+  return false;
+}
+
 RequestResult<proto::ShareEntry> GetShare(const Records& records, std::string_view name) {
   if (auto share = records.FindRecord(kShares, name)) return std::move(*share);
   return FailRequest(Status::kObjectNameNotFound, "share={:?} does not exist",
@@ -165,13 +189,20 @@ SystemResult<bool> IsMountPoint(FileSystem& file_system, const std::string& path
 
 RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
                                                     const std::string& path,
-                                                    const std::string& cluster_directory) {
+                                                    const std::string& cluster_directory,
+                                                    std::span<const std::string> private_paths) {
   if (!path.starts_with('/') || path.size() > kMaxPathSize ||
       path.find('\0') != std::string::npos) {
     return FailRequest(Status::kInvalidParameter, "path={:?} is invalid; expected an absolute path",
                        path.substr(0, kMaxPathSize));
   }
-  if (HasOverlap(path, cluster_directory)) {
+  for (const std::string& private_path : private_paths) {
+    if (!private_path.starts_with('/') || !HasOverlap(path, private_path)) continue;
+    return FailRequest(Status::kInvalidParameter, "path={:?} overlaps the node's own {:?}", path,
+                       private_path);
+  }
+  if (HasOverlap(path, cluster_directory) ||
+      OverlapsOtherMount(file_system, path, cluster_directory)) {
     return FailRequest(Status::kInvalidParameter, "path={:?} overlaps the cluster directory {:?}",
                        path, cluster_directory);
   }

@@ -4,6 +4,7 @@
 // their records.
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,10 +45,11 @@ inline VolumeIdentity GetVolumeIdentity(const proto::ShareEntry& share) {
 SystemResult<bool> IsMountPoint(FileSystem& file_system, const std::string& path);
 
 // Verifies that `path` is a directory, is reached without a symbolic link, and neither contains
-// `cluster_directory` nor is inside it. Blocks.
+// `cluster_directory` or one of `private_paths`, nor is inside those. Blocks.
 RequestResult<ShareDirectory> InspectShareDirectory(FileSystem& file_system,
                                                     const std::string& path,
-                                                    const std::string& cluster_directory);
+                                                    const std::string& cluster_directory,
+                                                    std::span<const std::string> private_paths);
 
 // The caller registers it in the same transaction; see volume_records.h.
 RequestResult<> CreateShare(Records& records, const proto::ShareSetRequest& request,

@@ -34,6 +34,7 @@ struct Options {
   handover::ClientAddresses client_addresses;
   SmbEndpoints smb;
   std::optional<identity::Bootstrap> bootstrap;
+  std::vector<std::string> private_paths;  // See identity::Dependencies.
 };
 
 // The effects of the loop that runs membership only, so that no other work delays a heartbeat.

@@ -67,6 +67,10 @@ node::Options GetNodeOptions(const Configuration& configuration, const NodeCrede
     }
   }
   options.membership.cluster_directory = ResolveSymbolicLinks(options.membership.cluster_directory);
+  for (const auto& path : {configuration.path, configuration.secret_file,
+                           configuration.tls.private_key, configuration.state_directory}) {
+    options.private_paths.push_back(ResolveSymbolicLinks(path));
+  }
   return options;
 }
 

@@ -60,6 +60,20 @@ def test_join_creates_the_account_and_rotation_interrupts_no_logon(cluster, cont
     assert not cluster.can_log_on(first_ticket, "godwit", 1)
 
 
+def test_rotation_after_a_rename_of_the_account_uses_the_new_salt(cluster, controller, make_name):
+    name = make_name("salt").upper()
+    assert cluster.join_as("Administrator", "--name", name).returncode == 0
+    # The controller keeps the salt of the account's name at its last change of password.
+    controller.set_attribute(f"{name}$", "sAMAccountName", f"X{name}$")
+    controller.database.setpassword(f"(sAMAccountName=X{name}$)", PASSWORD)
+    controller.set_attribute(f"X{name}$", "sAMAccountName", f"{name}$")
+    keytab_path = controller.directory / f"{name}.keytab"
+    controller.run_tool("domain", "exportkeytab", str(keytab_path), f"--principal={name}$")
+    cluster.join_domain(keytab_path=keytab_path)
+    cluster.run_cli("domain", "rotate-password")
+    assert cluster.can_log_on(request_ticket(controller, name), name, 0)
+
+
 def test_join_names_what_is_wrong_and_spares_another_servers_account(
         cluster, member, controller, make_name):
     def get_error(*arguments, **options):

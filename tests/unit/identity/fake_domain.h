@@ -40,10 +40,10 @@ struct FakeDomain final : DomainBackend {
     co_return pending;
   }
 
-  Answer<void> ApplyPendingPassword(DomainCredentialsPointer credentials) override {
+  Answer<proto::Keytab> ApplyPendingPassword(DomainCredentialsPointer credentials) override {
     password = credentials->pending.password();
     if (loses_answers) co_return Fail(std::string("timeout"));
-    co_return {};
+    co_return credentials->pending.keytab();
   }
 
   Answer<AccountList> FindAccounts(DomainCredentialsPointer /*credentials*/,

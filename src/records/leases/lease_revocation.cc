@@ -1,6 +1,7 @@
 #include "records/leases/lease_revocation.h"
 
 #include <algorithm>
+#include <functional>
 
 #include <xxhash.h>
 
@@ -69,6 +70,24 @@ bool AwaitsReconnection(LeaseTable& table, const LeasedFile& file, const Revocat
              return table.IsReconnectionExpected(handle);
            });
   });
+}
+
+// A break would close the disconnected handles of a directory's lease. Instead, handle caching
+// stays until the reconnection, and shows each conflict. Returns false for any other lease.
+bool RetainOnlyHandleCaching(LeaseTable& table, LeaseEntry& entry) {
+  const LeaseState& state = entry.lease.GetState();
+  if (state.is_breaking || !HasAny(state.caching, Caching::kHandle) ||
+      !std::ranges::all_of(entry.handles, std::bind_front(&LeaseTable::IsDisconnected, &table))) {
+    return false;
+  }
+  entry.is_provisional = true;
+  table.ChangeLease(entry, [](FileLease& lease) {
+    LeaseState reduced = RemoveCaching(lease.GetState());
+    reduced.caching = Caching::kHandle;
+    lease = FileLease(reduced);
+    return std::nullopt;
+  });
+  return true;
 }
 
 }  // namespace
@@ -172,6 +191,7 @@ void BreakDirectoryLeases(LeaseTable& table, const RecordKey& key, LeaseTag spar
         !lease_key || MakeLeaseTag(*lease_key) == spared_lease) {
       continue;
     }
+    if (!is_change && RetainOnlyHandleCaching(table, entry)) continue;
     ++break_count;
     table.ChangeLease(entry, [](FileLease& lease) { return lease.Revoke(Caching::kAll); });
     ScheduleReadBreak(table, entry);

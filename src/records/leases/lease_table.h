@@ -53,7 +53,8 @@ struct LeaseEntry {
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
   // From a Linux client's reconnection until a break is repeated; see linux_client/linux_breaks.h.
   std::optional<Time> reconnection_time;
-  bool is_provisional = false;  // It is moving between nodes, so no open may share it.
+  // It is moving between nodes, or has only handle caching, so no open may share it.
+  bool is_provisional = false;
   bool is_arriving = false;     // Its previous node still has its connection, so a break waits.
 };
 
@@ -113,6 +114,11 @@ class LeaseTable {
     is_reconnection_expected_ = std::move(predicate);
   }
 
+  // `predicate` returns true if the handle is kept without a connection.
+  void SetDisconnectionPredicate(Function<bool(const LeaseHandle&)> predicate) {
+    is_disconnected_ = std::move(predicate);
+  }
+
   // These two return the lease's caching, or fail as FileLease::Acknowledge describes. An unknown
   // key gives kObjectNameNotFound.
   Result<Caching> Acknowledge(const LeaseKey& key, Caching retained);
@@ -164,6 +170,7 @@ class LeaseTable {
   void WithdrawBackup(const LeaseHandle& handle) { handlers_.withdraw_backup(handle); }
   // Also true while a Linux client may not have applied the response to its reconnection.
   bool IsReconnectionExpected(const LeaseHandle& handle);
+  bool IsDisconnected(const LeaseHandle& handle) { return is_disconnected_(handle); }
   LeasedFile* FindFile(const RecordKey& key) const;
   LeasedFile& FindOrCreateFile(const RecordKey& key);
   LeaseEntry& AddLease(LeasedFile& file, const FileLease& lease);
@@ -192,6 +199,7 @@ class LeaseTable {
   Function<bool(const LeaseHandle&)> is_reconnection_expected_ = [](const LeaseHandle&) {
     return false;
   };
+  Function<bool(const LeaseHandle&)> is_disconnected_ = [](const LeaseHandle&) { return false; };
   BreakHistory history_;
   std::size_t closing_stream_count_ = 0;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;

@@ -34,6 +34,11 @@ DurableService::DurableService(Environment environment, const membership::NodeLe
         table_.HandleChange(dead_nodes);
         store_.HandleDeadNodes(dead_nodes);
       });
+  files.GetLockService().GetLeases().SetDisconnectionPredicate(
+      [this](const records::LeaseHandle& handle) {
+        const DurableHandlePointer durable = table_.Find(HandleId{handle.id});
+        return durable && durable->phase != Phase::kAttached && durable->IsKept();
+      });
   files.GetLockService().GetLeases().SetReconnectionPredicate(
       [this](const records::LeaseHandle& handle) {
         return table_.IsReconnectionExpected(

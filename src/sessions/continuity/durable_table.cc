@@ -200,6 +200,7 @@ Task<Status> DurableTable::SyncAndSettle(DurableHandlePointer handle) {
 bool DurableTable::Attach(const DurableHandlePointer& handle, SessionId session) {
   EndBreak(*handle);
   if (!handle->IsKept()) return false;
+  ResumeLease(*handle);
   handle->phase = Phase::kAttached;
   handle->claim->session = session;
   handle->disconnection_time.reset();
@@ -302,7 +303,7 @@ void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles)
   for (const DurableHandlePointer& handle : handles) {
     handle->phase = Phase::kBusy;
     handle->has_imported_locks = false;
-    if (!handle->is_discarded) LeaseTable::SetProvisional(*handle->claim, false);
+    if (!handle->is_discarded) ResumeLease(*handle);
     handle->is_backup_suspended = false;
     files::HandleTransfer::CompleteAdoption(*handle->handle);
     records::NoteLockRequest(GetLeases(), handle->claim->file->key);
@@ -424,6 +425,12 @@ bool DurableTable::EndBreak(DurableHandle& handle) {
     GetLeases().EndCaching(*handle.claim);  // The response to the reconnection tells the client.
   }
   return true;
+}
+
+void DurableTable::ResumeLease(DurableHandle& handle) {
+  if (handle.HasCaching(Caching::kHandle) && !handle.HasCaching(Caching::kRead))
+    GetLeases().EndCaching(*handle.claim);
+  LeaseTable::SetProvisional(*handle.claim, false);
 }
 
 Task<> DurableTable::WatchBreak(DurableHandlePointer handle) {

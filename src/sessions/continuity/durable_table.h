@@ -116,6 +116,9 @@ class DurableTable {
   // Ends a break that the handle's client cannot acknowledge. Returns false if the client can do so
   // through another handle.
   bool EndBreak(DurableHandle& handle);
+  // Lets opens share the handle's lease. It loses the handle caching that a disconnected directory
+  // handle can have without read caching, because that is no state for a client.
+  void ResumeLease(DurableHandle& handle);
   Task<> WatchBreak(DurableHandlePointer handle);
   void StartExpiryTimer(DurableHandle& handle);
   Task<> WaitUntilIdle(const DurableHandle& handle);

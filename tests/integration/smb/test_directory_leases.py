@@ -10,7 +10,7 @@ import pytest
 from local_cluster import wait_until
 from smb.channel_client import ChannelClient
 from smb.leasing_client import Break, DirectoryClient, LinuxClient
-from smb.raw_client import Status
+from smb.raw_client import Command, Status
 from smb.test_leases import DISPOSITION, END_OF_FILE, RENAME, encode_rename, send_set_info
 
 BASIC, LINK = 4, 11
@@ -245,6 +245,25 @@ def test_node_that_hears_no_peer_breaks_its_leases(start_cluster, connect):
     for node_id in (0, 1):
         cluster.resume_node(node_id)
     lease_directory(holder, "plans")
+
+
+def test_disconnected_handle_outlasts_its_lease_until_a_conflict(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "set", "data", "--storage-access", "exclusive")
+    client, handles = connect(cluster, 0), {}
+    for path in ("kept", "deleted"):
+        cluster.run_cli("mkdir", f"data/{path}")
+        handles[path] = client.open_durable(path, "RH", access="r", share="r", options=0x1)
+    assert client.execute_request(Command.LOGOFF, struct.pack("<H2x", 4)).status == Status.SUCCESS
+    client = connect(cluster, 0)
+    lease_directory(client, "kept")
+    cluster.run_cli("share", "set", "data", "--storage-access", "shared")  # Ends all leases.
+    client.receive_break()
+    client.open_leased("deleted", "", access="d", options=0x1)
+    assert client.reconnect_handle("deleted", handles["deleted"]).status == (
+        Status.OBJECT_NAME_NOT_FOUND)
+    restored = client.reconnect_handle("kept", handles["kept"])
+    assert (restored.status, restored.caching) == (Status.SUCCESS, "")
 
 
 def test_end_of_exclusive_storage_access_applies_to_an_open_directory(start_cluster, connect):

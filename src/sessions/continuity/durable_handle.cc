@@ -9,8 +9,9 @@ namespace {
 
 using records::Caching;
 
-// Linux reconnects as soon as it notices a disconnection.
-constexpr Duration kLinuxGracePeriod = 3s;
+// For a handle that may be only cached. A client that uses it reconnects as soon as it notices the
+// disconnection.
+constexpr Duration kShortGracePeriod = 3s;
 
 std::optional<FileTime> GetFixedTime(const files::Handle& handle) {
   const std::unique_ptr<FileTime>& time = handle.fixed_modification_time;
@@ -74,9 +75,14 @@ bool DurableHandle::IsAwaited(Time now) const {
   if (phase == Phase::kAttached || !IsKept()) return false;
   if (!durability.is_drained() && !HasLocks() && CanYieldToConflicts()) {
     // Linux keeps its locks to itself under write caching, and ignores their later refusal.
-    return durability.is_always_reconnected() && HasCaching(Caching::kWrite) &&
+    const bool may_cache_locks = durability.is_always_reconnected() && HasCaching(Caching::kWrite);
+    // An editor's share mode is its only protection against a second writer.
+    const locking::ShareMode mode = claim->open.mode;
+    const bool is_only_writer =
+        HasAny(mode.access, locking::Access::kWrite) && !HasAny(mode.share, locking::Access::kWrite);
+    return (may_cache_locks || is_only_writer) &&
            (!disconnection_time ||
-            now < *disconnection_time + std::min(kLinuxGracePeriod, GetGracePeriod()));
+            now < *disconnection_time + std::min(kShortGracePeriod, GetGracePeriod()));
   }
   if (!disconnection_time) return true;
   // Write caching cannot end without its client, which may have cached writes and locks.

@@ -85,6 +85,18 @@ def test_conflicting_open_closes_a_disconnected_handle_without_a_lock(
     assert client.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND
 
 
+def test_second_writer_waits_for_the_reconnection_of_an_editor(
+        cluster, connect_leasing, replace_connection, path):
+    old_client, other = connect_leasing(cluster, 0), connect_leasing(cluster, 0)
+    handle = old_client.open_durable(path, share="r")
+    client = replace_connection(cluster, old_client, 0)
+    other.send_open(path)
+    assert other.receive_response().status == Status.PENDING
+    assert client.reconnect_handle(path, handle).status == Status.SUCCESS
+    client.acknowledge_break(client.receive_break())
+    assert other.receive_open().status == Status.SHARING_VIOLATION
+
+
 @pytest.mark.parametrize("is_written", [False, True])
 def test_only_a_change_closes_a_disconnected_reader(
         cluster, connect_leasing, replace_connection, path, is_written):

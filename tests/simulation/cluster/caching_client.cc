@@ -121,6 +121,7 @@ Task<Status> CachingClient::Open() {
       .disposition = is_truncating ? files::Disposition::kOverwrite : files::Disposition::kOpen,
       .is_write_through = true,
       .lease = &request_};
+  is_only_writer_ = can_write_ && options.share == locking::Access::kNone;
   return CallOnNode([=, this]() -> Task<Status> {
     const std::size_t truncation = is_truncating ? model_.StartWrite(&cache_, false) : 0;
     presence_ = daemon_->GetNode().GetRecordManager().GetBuckets().GetPresence();
@@ -174,7 +175,7 @@ Task<bool> CachingClient::Reconnect() {
           daemon_->GetId());
     }
     const bool can_lose_caching =
-        IsAwaited() || daemon_ != previous_daemon_ || !is_lock_request_answered_;
+        IsAwaited() || is_only_writer_ || daemon_ != previous_daemon_ || !is_lock_request_answered_;
     is_drained_ = false;
     // Write caching stays, and its break is sent again. Other caching can have ended.
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;
@@ -233,7 +234,8 @@ bool CachingClient::MustReconnect() const {
            std::min({history.eviction_time, history.stop_time, history.death_time}) != kNever;
   };
   const auto is_enabled = [](Daemon* daemon) { return !daemon->GetHistory().is_stopping; };
-  return IsAwaited() && now < loss_time_ + sessions::kGracePeriod &&
+  const Duration grace_period = IsAwaited() ? sessions::kGracePeriod : is_only_writer_ ? 3s : 0s;
+  return now < loss_time_ + grace_period &&
          (cache_.break_time == kNever || now < cache_.break_time + sessions::kGracePeriod) &&
          std::ranges::none_of(cluster_.GetDaemons(), has_failed) &&
          std::ranges::any_of(cluster_.GetRunningDaemons(), is_enabled) &&

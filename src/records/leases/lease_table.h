@@ -55,7 +55,7 @@ struct LeaseEntry {
   std::optional<Time> reconnection_time;
   // It is moving between nodes, or has only handle caching, so no open may share it.
   bool is_provisional = false;
-  bool is_arriving = false;     // Its previous node still has its connection, so a break waits.
+  bool is_arriving = false;  // Its previous node still has its connection, so a break waits.
 };
 
 // This node's leases of one file.

@@ -78,8 +78,8 @@ bool DurableHandle::IsAwaited(Time now) const {
     const bool may_cache_locks = durability.is_always_reconnected() && HasCaching(Caching::kWrite);
     // An editor's share mode is its only protection against a second writer.
     const locking::ShareMode mode = claim->open.mode;
-    const bool is_only_writer =
-        HasAny(mode.access, locking::Access::kWrite) && !HasAny(mode.share, locking::Access::kWrite);
+    const bool is_only_writer = HasAny(mode.access, locking::Access::kWrite) &&
+                                !HasAny(mode.share, locking::Access::kWrite);
     return (may_cache_locks || is_only_writer) &&
            (!disconnection_time ||
             now < *disconnection_time + std::min(kShortGracePeriod, GetGracePeriod()));

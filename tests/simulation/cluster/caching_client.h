@@ -68,7 +68,7 @@ class CachingClient final : NodeClient {
   Duration loss_time_{};  // Of the handle's connection.
   sessions::HandleId handle_id_{};
   bool can_write_ = false;
-  bool is_only_writer_ = false;  // Its handle is awaited for a short time.
+  bool is_only_writer_ = false;            // Its handle is awaited for a short time.
   std::optional<std::uint32_t> grant_id_;  // Of a Linux writer that has got write caching.
   std::uint32_t lock_request_count_ = 0;
   bool has_lock_ = false;  // Beyond the data, and as its latest request has asked.

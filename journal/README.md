@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes its own time, so its paths and
 figures can be old; [the developers' pages](../docs/internals/README.md) describe the present. Add a line here with each new entry.
 
-[`bugs/`](bugs) has one file per defect that was found up to release 0.3.0 and shortly after, named for its symptom. Search it with `grep -ril WORD journal/bugs`.
+[`bugs/`](bugs) has one file per defect, named for its symptom. Search it with `grep -ril WORD journal/bugs`.
 
 ## Membership, failure detection and fencing
 
@@ -18,6 +18,8 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Who goes first on a busy node](request-scheduling.md)
 - [A member that is slow, but not silent](degraded-nodes.md)
 - [The control loop waited for a starved record thread](priority-inversion.md)
+- [Load and the node's lease](load-and-the-node-lease.md)
+- [The serving clock](serving-clock.md)
 - [Moving public addresses](public-addresses.md)
 
 ## Lock records and their recovery
@@ -69,6 +71,8 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Resuming a session without losing or repeating a request](session-resume.md)
 - [Moving sessions without losing a grant](session-handover.md)
 - [Moving SMB connections](connection-moves.md)
+- [Ending a session that moves](ends-across-moves.md)
+- [What a stop may disconnect](maintenance-without-disconnections.md)
 - [Balancing clients under one name](balancing.md)
 - [A paused client is not a vanished one](paused-clients.md)
 - [Slow requests and memory limits](request-limits.md)
@@ -84,13 +88,16 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Directory leases](directory-leases.md)
 - [Durable handles](durable-handles.md)
 - [A disconnected handle stays in its record](disconnected-handles.md)
+- [Validating a guard](guard-validation.md)
 - [Linux's lost handles](linux-lost-handles.md)
+- [Defects of Linux's client that a server can avoid](linux-client-defects.md)
 - [Named streams](named-streams.md)
 - [Multichannel](multichannel.md)
 
 ## Identities and permissions
 
 - [Checking Windows ACLs in user space](access-check.md)
+- [One access check for every route to a file](path-access.md)
 - [Home directories](home-directories.md)
 - [Traverse bypass, hidden entries and privileges](windows-permissions.md)
 - [The permissions of a save that removes the document's name first](save-permissions.md)

@@ -25,31 +25,32 @@ Before 6.10, `cifs_write` sends a write-only descriptor's part of an uncached pa
 | Do not ask Linux to encrypt | A weaker default |
 | Refuse the first such write after a reconnection | It equals an innocent one, and a direct write |
 | Deny write caching only for files that are not empty | A new log has the defect once its last page is evicted |
-| Deny it to each encrypted write-only open, and break the write caching of a lease that such an open joins | Chosen |
+| Deny it to each encrypted write-only open, and break the write caching of a lease that such an open joins | A Kerberos logon names no version, and [no break collects what 6.12 buffers](bugs/linux-buffered-write-replaces-save.md) |
+| The same, but a new lease has write caching that its client is not told of | Chosen |
 
-So on 6.1, each `write` of a shell's redirection or of `cp` is a round trip. Without write caching, 6.12 buffers writes that no break collects, so it keeps its write caching if its NTLM message names
-its version. A Kerberos logon names none, and counts as old. `cifs_writepage` has the same defect for a page that is reclaimed or migrated during a disconnection; that has not been reproduced.
+So on 6.1, each `write` of a shell's redirection or of `cp` is a round trip. 6.12 is told of its write caching if its NTLM message names
+its version. `cifs_writepage` has the same defect for a page that is reclaimed or migrated during a disconnection; that has not been reproduced.
 
 ## The open that replaces a lost handle is replayed
 
 With `hard`, 6.12 sends it again on its next connection, without a reconnection. It has no replay flag, because the counter of attempts stays zero; the first fix relied on that flag, and failed.
 
-- If the path has another file, the node no longer resets the connection, which caused such a replay. It refuses each matching open until the handle's next reconnection.
+- If the path has another file, the node no longer resets the connection, which caused such a replay. It refuses each matching open for 5 s.
 - For 30 s after a tree connect that replaces a lost one, an open of 6.10 or later is *probed* by a break with epoch 0. An open in progress echoes its state, and a handle answers with its own. If the
-  client has a handle, and reconnects neither it nor any other for 5 s, the open is refused.
+  client has a handle that the node does not know, and reconnects neither it nor any other for 5 s, the open is refused.
 
-A replay passes if the version is unknown (Kerberos), or if another handle of that inode has tried to reconnect.
+A replay passes if the version is unknown (Kerberos), or if another handle of that inode is open or has tried to reconnect.
 
 ## A lock that is sent again and refused
 
-After replacing a handle, the client sends its locks, and ignores a refusal. The node now closes that handle, so the program's next read or write fails. It recognizes the lock as the first request of the thread that opened.
+After replacing a handle, the client sends its locks, and ignores a refusal. The node now closes that handle, so the program's next read or write fails. It recognizes the lock as the first request, other than a query, of the thread that opened.
 A lock that another client has taken and released in between goes unnoticed.
 
 A disconnected handle with write caching can have locks that only its client knows. So a break waits 3 s for its reconnection. The expiry of a Kerberos ticket makes Linux disconnect in the middle of a break.
 
 ## 6.12 reads zeros
 
-If a file has grown since its size was cached, `cifs_fattr_to_inode` raises the size but not the point beyond which netfs assumes zeros. An open for reading therefore gets no new lease within 3 s of
+If a file has grown since its size was cached, `cifs_fattr_to_inode` raises the size but not the point beyond which netfs assumes zeros. An open for reading is therefore told of no new lease within 3 s of
 the file's last change. An open for writing keeps its lease and the defect, because without one its writes are buffered unprotected.
 
 ## Not avoided

@@ -31,7 +31,7 @@ From the source of Linux 6.1 and 6.12. The tests in tests/kernel confirm the num
 | The reconnection, which refuses with `FILE_CLOSED` or lets the open follow | Chosen. A refusal needs no memory, so no table can overflow and no new open can fail |
 
 The path can still change in the round trip between the two requests. So the connection keeps the reconnection's process, path, key and tags until an open
-with those fields has reached the same file. If one reaches another file, it fails and the entry stays, because the open can be a program's own, and the
+with those fields has reached the same file. If one reaches another file, it fails and the entry stays for 5 s, because the open can be a program's own, and the
 real one would then pass. 0.4.0 reset the connection instead, which made [Linux 6.12 replay the open](linux-client-defects.md).
 
 ## What proves that nobody else has changed the file

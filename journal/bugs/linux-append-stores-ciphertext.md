@@ -6,7 +6,7 @@
 
 **Cause.** Under write caching the client encrypts a write-only descriptor's data in place, and sends that buffer again.
 
-**Fix.** Such a handle excludes write caching. See [the client's defects](../linux-client-defects.md).
+**Fix.** The client of such a handle is told of no write caching. See [the client's defects](../linux-client-defects.md).
 
 **Cost.** One round trip for each `write` through a write-only descriptor, before Linux 6.10 and with Kerberos. Its throughput was not measured.
 

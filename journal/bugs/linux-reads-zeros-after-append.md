@@ -6,7 +6,7 @@
 
 **Cause.** The client's defect, which needs read caching.
 
-**Fix.** An open for reading gets no new lease within 3 s of a change. An open for writing, and a Kerberos mount, keep the defect. See [the client's
+**Fix.** An open for reading is told of no new lease within 3 s of a change. An open for writing, and a Kerberos mount, keep the defect. See [the client's
 defects](../linux-client-defects.md).
 
 **Cost.** Such a descriptor reads from the node.

@@ -71,7 +71,13 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
                                              : Lock(handle_id, elements, std::move(wait_options));
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr || !entry->durable) return change;
-  if (entry->durable->durability.timeout() == 0) sequence = {};
+  auto& durability = entry->durable->durability;
+  if (durability.timeout() == 0) sequence = {};
+  // Linux reports no lost lock, so from here on its handle has a backup even without a lease.
+  if (durability.timeout() == 0 && durability.is_always_reconnected() && !is_unlock) {
+    durability.set_timeout(kGracePeriod.count());
+    durable_table_.GetBackups().Store(*entry->durable);
+  }
   return ChangeDurableLocks(entry->durable, std::move(change), elements, sequence, is_imported);
 }
 

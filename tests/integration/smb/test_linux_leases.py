@@ -89,13 +89,13 @@ def test_break_awaits_a_client_that_disconnects(fresh_cluster, connect_smb, conn
     assert other.lock_range(other.receive_open().file_id) == Status.LOCK_NOT_GRANTED
 
 
-@pytest.mark.parametrize("is_cached", [False, True])
-def test_lock_awaits_its_client_after_a_crash(fresh_cluster, connect_smb, connect_leasing,
-                                              is_cached):
+@pytest.mark.parametrize("caching", ["", "RH", "RHW"])
+def test_lock_awaits_its_client_after_a_crash(fresh_cluster, connect_smb, connect_leasing, caching):
+    is_cached = "W" in caching
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
     other = connect_leasing(fresh_cluster, 1)
-    handle = old_client.open_persistent("file", "RHW" if is_cached else "RH")
+    handle = old_client.open_persistent("file", caching)
     if not is_cached:
         assert old_client.lock_range(handle.file_id) == Status.SUCCESS
         other_id = other.open_file("file")

@@ -123,9 +123,11 @@ def test_refused_reopen_discards_the_cache(start_guests, start_cluster, connect)
     session = connect(cluster, 1)
     reader = guest.start(READ_SCRIPT)
     wait_until(lambda: "old" in reader.get_output(), 60)
+    guest.set_link_state("down")  # Otherwise it reconnects in time, and keeps its handle.
     cluster.pause_node(0)
     with session.open("data", "file", "rw", "") as handle:
         handle.write(0, b"new")
+        guest.set_link_state("up")
         (cluster.share_directory / "saved").touch()
         guest.run("until test -e /mnt/smb/saved; do sleep 0.2; done; sleep 2")  # For the reopen.
     (cluster.share_directory / "changed").touch()
@@ -140,9 +142,11 @@ def test_dirty_page_of_a_lost_lease_replaces_no_saved_data(start_guests, start_c
     session = connect(cluster, 1)
     writer = guest.start(WRITE_SCRIPT)
     wait_until(lambda: "written" in writer.get_output(), 60)
+    guest.set_link_state("down")  # Otherwise it reconnects in time, and keeps its lease.
     cluster.pause_node(0)
     with session.open("data", "file", "rw", "rwd") as handle:
         handle.write(0, b"saved")
+    guest.set_link_state("up")
     (cluster.share_directory / "changed").touch()
     expected = "saved5678X" if writer.wait() == 0 else "saved56789"
     assert (cluster.share_directory / "file").read_text() == expected

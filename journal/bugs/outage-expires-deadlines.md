@@ -1,8 +1,8 @@
-# A storage outage ended moves, logons and resumes
+# A storage outage ended moves, logons, resumes and durable handles
 
-**Found by** an independent test of outages of 12 to 90 s during a drain, a stop, a logon and a Python client's write. Clients lost their locks, although no node failed.
+**Found by** an independent test of outages of 12 to 90 s during a drain, a stop, a logon, a reconnection and a Python client's write. Clients lost their locks, although no node failed.
 
-**Cause.** The timeouts of a move, a stop and a logon ran in real time, and the last reset a connection with other sessions. The Python client took one reset after a long silence as proof that its node was not slow.
+**Cause.** The timeouts of a move, a stop, a disconnected handle and a logon ran in real time, and the last reset a connection with other sessions. The Python client took one reset after a long silence as proof that its node was not slow.
 
 **Fix.** They use the [serving clock](../serving-clock.md). The Python client gives a node that was slow 5 s more.
 

@@ -66,7 +66,7 @@ void BackupSender::AddCopies(DurableHandle& handle, std::span<const NodeId> node
   alignas(std::max_align_t) std::array<char, kArenaBlockSize> block;
   google::protobuf::Arena arena(block.data(), block.size());
   HandleSet& backup = *google::protobuf::Arena::CreateMessage<HandleSet>(&arena);
-  handle.ExportBackup(files_, environment_.scheduler.GetTime(), backup);
+  handle.ExportBackup(files_, environment_.serving_clock.GetTime(), backup);
   for (const NodeId node : nodes) {
     std::erase(handle.outdated_nodes, node);
     handle.backup_nodes.push_back(node);

@@ -122,7 +122,9 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   bool is_backup_suspended = false;  // During a move, its copies can only be withdrawn.
 
   // These exist while it has no connection.
-  std::optional<Time> disconnection_time;  // Absent until its session's changes have ended.
+  // Absent until its session's changes have ended. It and each `now` of this class are times of
+  // Environment::serving_clock.
+  std::optional<Time> disconnection_time;
   bool has_moved = false;
   bool has_imported_locks = false;  // Its claim gets them only with the adoption.
   std::unique_ptr<Timer> timeout;

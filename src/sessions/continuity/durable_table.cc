@@ -248,7 +248,7 @@ Result<std::vector<DurableHandlePointer>> DurableTable::ImportHandles(
     handle.is_backup_suspended = true;
     handle.has_imported_locks = !state.claim().ranges().empty();
     handle.disconnection_time =
-        environment_.scheduler.GetTime() - Duration(state.disconnected_duration());
+        environment_.serving_clock.GetTime() - Duration(state.disconnected_duration());
   }
   return handles;
 }
@@ -341,7 +341,7 @@ void DurableTable::DiscardWithCause(HandleId id, std::string_view cause) {
 
 void DurableTable::HandleBreak(HandleId id) {
   const DurableHandlePointer handle = Find(id);
-  if (!handle || !SurvivesBreak(*handle, environment_.scheduler.GetTime()))
+  if (!handle || !SurvivesBreak(*handle, environment_.serving_clock.GetTime()))
     return DiscardWithCause(id, "durable.lost.break");
   tasks_.Spawn(WatchBreak(handle));
 }
@@ -362,8 +362,9 @@ bool DurableTable::IsReconnectionExpected(
   if (!handle || handle->phase == Phase::kAttached || !handle->IsKept()) return false;
   const Time now = environment_.scheduler.GetTime();
   const std::optional<records::LeaseKey> key = handle->GetLease()->key;
-  return handle->IsAwaited(now) || (key && handle->HasCaching(Caching::kWrite) &&
-                                    now < client_deadline(*key, handle->durability.user_sid()));
+  return handle->IsAwaited(environment_.serving_clock.GetTime()) ||
+         (key && handle->HasCaching(Caching::kWrite) &&
+          now < client_deadline(*key, handle->durability.user_sid()));
 }
 
 void DurableTable::StartCachingWithdrawal(HandleId id) {
@@ -415,7 +416,7 @@ DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
 bool DurableTable::EndBreak(DurableHandle& handle) {
   const std::optional<records::LeaseState> lease = handle.GetLease();
   if (!lease || !lease->is_breaking) return true;
-  if (!SurvivesBreak(handle, environment_.scheduler.GetTime())) {
+  if (!SurvivesBreak(handle, environment_.serving_clock.GetTime())) {
     DiscardWithCause(handle.id, "durable.lost.break");
   } else if (HasAttachedSibling(handle)) {
     return false;
@@ -443,13 +444,14 @@ Task<> DurableTable::WatchBreak(DurableHandlePointer handle) {
 
 // A break during the grace period can shorten the handle's lifetime.
 void DurableTable::StartExpiryTimer(DurableHandle& handle) {
-  if (!handle.timeout) handle.timeout = std::make_unique<Timer>(environment_.scheduler);
-  const Time now = environment_.scheduler.GetTime();
+  if (!handle.timeout) handle.timeout = std::make_unique<Timer>(environment_.serving_clock);
+  const Time now = environment_.serving_clock.GetTime();
   const Time grace_end = *handle.disconnection_time + kGracePeriod;
   const Time time = std::min(handle.GetExpiryTime(), now < grace_end ? grace_end : Time::max());
   handle.timeout->Start(std::max(time - now, Duration{}), [this, &handle] {
     if (handle.phase != Phase::kDisconnected) return;
-    if (environment_.scheduler.GetTime() < handle.GetExpiryTime()) return StartExpiryTimer(handle);
+    if (environment_.serving_clock.GetTime() < handle.GetExpiryTime())
+      return StartExpiryTimer(handle);
     DiscardWithCause(handle.id, "durable.lost.timeout");
   });
 }
@@ -465,7 +467,8 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
   co_await WaitUntilIdle(*handle);
   if (!handle->IsKept()) co_return co_await CloseHandle(handle);
   handle->phase = Phase::kDisconnected;
-  if (!handle->disconnection_time) handle->disconnection_time = environment_.scheduler.GetTime();
+  if (!handle->disconnection_time)
+    handle->disconnection_time = environment_.serving_clock.GetTime();
   StartExpiryTimer(*handle);
   backups_.Relocate(*handle);
 }

@@ -350,7 +350,7 @@ HandleMover::Message::Response HandleMover::ServeLocate(NodeId sender,
   if (handle->GetLease()) EncodeLease(*handle->claim, *set.mutable_lease());
   for (const DurableHandlePointer& member : *handles) {
     HandleState& state = *set.add_handles();
-    member->ExportState(files_, environment_.scheduler.GetTime(), state);
+    member->ExportState(files_, environment_.serving_clock.GetTime(), state);
     state.set_options_index(set.tree_options_size());
     EncodeTreeOptions(files::HandleTransfer::GetTreeOptions(*member->handle),
                       *set.add_tree_options());
@@ -438,7 +438,7 @@ Task<> HandleMover::HandOverHandles(std::vector<NodeId> peers, bool is_stopping)
   for (auto& [peer, adopter] : adopters_) adopter.offered_ids.clear();
   Scheduler& scheduler = environment_.scheduler;
   const auto is_awaited = [&](HandleId id) {
-    return table_.Find(id)->IsAwaited(scheduler.GetTime());
+    return table_.Find(id)->IsAwaited(environment_.serving_clock.GetTime());
   };
   while (is_stopping && !peers.empty() && backups_.IsEnforcingOrphans())
     co_await SleepFor(scheduler, kMaxRetryInterval);

@@ -9,6 +9,7 @@ import pytest
 
 from local_cluster import wait_until
 from smb.raw_client import UNLOCK, Status, answer_challenge
+from smb.test_disconnected_handles import open_and_share
 
 LEASE_DURATION = 3
 
@@ -62,3 +63,15 @@ def test_move_outlasts_an_outage(start_slow_cluster, connect_smb, is_stop):
             storage.set_delay(0)
     wait_until(lambda: not cluster.get_node_status(1)["public_addresses"], 60)
     assert client.lock_range(file_id) == Status.SUCCESS
+
+
+def test_durable_handle_outlasts_an_outage(start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(1)
+    old_client, other = connect_leasing(cluster), connect_leasing(cluster)
+    handle, other_file_id = open_and_share(old_client, other, "file")
+    with storage.add_rule(block=True):
+        time.sleep(LEASE_DURATION)
+        old_client.close()
+        time.sleep(17)  # Its grace period is 14 s.
+    assert other.lock_range(other_file_id) == Status.LOCK_NOT_GRANTED
+    assert connect_leasing(cluster).reconnect_handle("file", handle).status == Status.SUCCESS

@@ -23,7 +23,7 @@ A file of mode 0660 relies on its directories. Its derived DACL is copied by bac
 | An extra entry as a marker | Shows in every dialog, and stored copies lack it |
 | **The owner's derived entry** | It has the rights to change the entries and the owner, but not `delete`. It survives any copy. Chosen |
 
-A protected DACL is somebody's choice even with such an entry. NTFS trees give groups the same rights, so the entry counts only with a Unix SID on it or on a group's entry.
+A protected DACL is somebody's choice even with such an entry. NTFS trees give groups the same rights, so the entry counts only in a DACL that has a Unix SID or `CREATOR OWNER` without `delete`.
 A chosen, unprotected DACL that happens to match needs traversal, so a wrong answer can only refuse. An unprivileged daemon derives full control for Everyone, which serves the same purpose there.
 
 A saved directory's limit has no such form, so backup intent carries its bit in the descriptor's reserved byte.

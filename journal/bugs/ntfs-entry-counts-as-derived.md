@@ -4,8 +4,8 @@
 
 **Cause.** [The mark of a derived DACL](stored-mode-entries-pass-closed-directory.md) was recognized by its rights alone.
 
-**Fix.** The entry must be for a Unix user or `CREATOR OWNER`, or the DACL must name a Unix group.
+**Fix.** The DACL must also have an entry without `delete` for a Unix SID or `CREATOR OWNER`. Asking for a Unix group missed a file that inherits only from named users.
 
 **Cost.** None.
 
-**Tests.** `test_entry_with_every_right_but_delete_keeps_the_bypass`.
+**Tests.** `test_entry_with_every_right_but_delete_keeps_the_bypass`, `test_inherited_posix_entry_of_a_user_does_not_pass_a_closed_directory`.

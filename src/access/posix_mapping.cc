@@ -241,21 +241,14 @@ SecurityDescriptor DeriveDescriptor(const PosixPermissions& permissions) {
 }
 
 bool HasDerivedOwnerEntry(const Acl& dacl) {
-  const auto has_unix_sid = [](const Ace& ace, UnixIdType type) {
-    const std::optional<UnixId> id = GetUnixId(ace.sid);
-    return id && id->type == type;
+  const auto has_owner_rights = [](const Ace& ace) {
+    return ace.type == AceType::kAllow && (ace.access & (kOwnerRights | kDelete)) == kOwnerRights;
   };
-  bool has_owner_rights = false;
-  for (const Ace& ace : dacl) {
-    if (ace.type != AceType::kAllow || (ace.access & (kOwnerRights | kDelete)) != kOwnerRights)
-      continue;
-    if (ace.sid == kCreatorOwnerSid || has_unix_sid(ace, UnixIdType::kUser)) return true;
-    has_owner_rights = true;
-  }
-  // An inherited entry has the owner's SID, which can be that of an account.
-  return has_owner_rights && std::ranges::any_of(dacl, [&](const Ace& ace) {
-           return has_unix_sid(ace, UnixIdType::kGroup);
-         });
+  // It can be another entry: an inherited one has the owner's SID, which can be an account's.
+  const auto has_derived_sid = [](const Ace& ace) {
+    return !HasAny(ace.access, kDelete) && (ace.sid == kCreatorOwnerSid || GetUnixId(ace.sid));
+  };
+  return std::ranges::any_of(dacl, has_owner_rights) && std::ranges::any_of(dacl, has_derived_sid);
 }
 
 std::optional<UnixId> MapToUnixId(const IdentityMap* identities, const Sid& sid) {

@@ -384,8 +384,10 @@ Task<Result<Directory>> PathResolver::FindDirectory(const Tree& tree, std::strin
 
 Task<Result<Directory>> PathResolver::EnterDirectory(const Tree& tree, std::string path) {
   if (!IsAtOrBelow(path, tree.root->path)) co_return Fail(Status::kAccessDenied);
-  auto entry = co_await ResolvePath(tree, JoinPath(path.substr(tree.root->path.size()), "entry"),
+  // If the shortest name exceeds kMaxPathSize, the user reaches no entry.
+  auto entry = co_await ResolvePath(tree, JoinPath(path.substr(tree.root->path.size()), "e"),
                                     {.skips_last_name = true});
+  if (!entry && entry.error() == Status::kObjectNameInvalid) co_return Fail(Status::kAccessDenied);
   if (!entry) co_return Fail(entry.error());
   co_return std::move(entry->parent);
 }

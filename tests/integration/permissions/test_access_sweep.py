@@ -10,6 +10,7 @@ import itertools
 import os
 import posixpath
 import random
+import subprocess
 
 import pytest
 
@@ -25,6 +26,7 @@ STEP_COUNT = 40
 READ_DATA, WRITE_DATA, AUTO_INHERIT_REQUIRED = 0x1, 0x2, 0x100
 DIRECTORY_MODES = (0o777, 0o777, 0o775, 0o773, 0o770, 0o755, 0o700)
 FILE_MODES = (0o666, 0o664, 0o660, 0o644, 0o600, 0o1666)
+POSIX_RIGHTS = ("rwx", "rwx", "rx", "-")
 PRINCIPALS = (*UIDS, "hr", "Everyone", "Everyone")
 RIGHTS = ("full", "modify", "modify", "read", "read,write", "traverse")
 FLAGS = ("files,directories", "files,directories", "none", "files,directories,inherit-only")
@@ -44,7 +46,7 @@ class AccessSweep:
         self.history = []
         self.access = {}
 
-    def create_tree(self):
+    def create_tree(self, has_posix_acls):
         directories = [self.site.directory]
         for index in range(12):
             path = self.random.choice(directories) / f"entry{index}"
@@ -56,7 +58,17 @@ class AccessSweep:
             os.chown(path, self.random.choice(list(UIDS.values())),
                      self.random.choice((GID, self.hr_gid)))
             path.chmod(self.random.choice(DIRECTORY_MODES if index < 5 else FILE_MODES))
+            if has_posix_acls:
+                self.add_posix_entries(path)
         self.site.cluster.run_cli("share", "refresh", self.site.share)
+
+    def add_posix_entries(self, path):
+        principals = [*(f"u:{uid}" for uid in UIDS.values()), f"g:{self.hr_gid}"]
+        entries = [f"{prefix}{self.random.choice(principals)}:{self.random.choice(POSIX_RIGHTS)}"
+                   for prefix in (("", "d:") if path.is_dir() else ("",))
+                   if self.random.random() < 0.6]
+        if entries:
+            subprocess.run(["setfacl", "-m", ",".join(entries), path], check=True)
 
     def list_paths(self, is_directory, directory=""):
         return sorted(str(path.relative_to(self.site.directory))
@@ -218,7 +230,9 @@ class AccessSweep:
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("GODWIT_ACCESS_SEEDS", 8))))
-def test_only_a_grant_or_a_move_enlarges_access(root_site, hr_group, exit_stack, seed):
+@pytest.mark.parametrize("has_posix_acls", [False, True])
+def test_only_a_grant_or_a_move_enlarges_access(root_site, hr_group, exit_stack, seed,
+                                                has_posix_acls):
     cluster, second_share = root_site.cluster, f"{root_site.share}-second"
     cluster.run_cli("share", "add", second_share, root_site.directory, "--write", "*",
                     "--gid", GID + 1)
@@ -233,7 +247,7 @@ def test_only_a_grant_or_a_move_enlarges_access(root_site, hr_group, exit_stack,
                for user in UIDS for share in (root_site.share, second_share)}
     operator = connect_client(get_credentials(cluster), root_site.share)
     sweep = AccessSweep(root_site, clients, operator, hr_group, seed)
-    sweep.create_tree()
+    sweep.create_tree(has_posix_acls)
     sweep.access = sweep.measure_access()
     for _ in range(STEP_COUNT):
         sweep.run_step()

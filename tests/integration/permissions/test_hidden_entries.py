@@ -15,6 +15,7 @@ from smb.test_notification import (ADDED, MODIFIED, NAME_FILTER, REMOVED, RENAME
                                    SECURITY_FILTER, SIZE_FILTER, collect_events,
                                    start_watch)
 
+MAX_PATH_SIZE = 4095
 PRIVATE = encode_descriptor(control=0x1000, dacl=[(ALLOW, 3, FULL, get_sid("hanna"))])
 
 
@@ -158,3 +159,20 @@ def test_recursive_change_by_an_administrator_reaches_hidden_files(hiding_site, 
     create_private(connect_user(site, "hanna"), "salaries")
     site.set_acl("", "allow:admin:full", "allow:lena:read", "--recursive")
     assert site.list_readers("salaries") == ["lena"]
+
+
+def test_directory_at_the_maximum_path_size_is_listed(root_site):
+    site, hanna = root_site, root_site.sessions["hanna"]
+    site.cluster.run_cli("share", "set", site.share, "--access-based-enumeration", "yes")
+    parent = ""
+    while (name_size := MAX_PATH_SIZE - len(f"{site.directory}/{parent}/f")) > 250:
+        parent += "d" * 200
+        hanna.mkdir(site.share, parent)
+        parent += "/"
+    directory, empty_directory = parent + "d" * name_size, parent + "e" * (name_size + 2)
+    for path in (directory, empty_directory):
+        hanna.mkdir(site.share, path)
+    site.create_file("hanna", f"{directory}/f")
+    assert hanna.listdir(site.share, directory) == ["f"]
+    assert hanna.listdir(site.share, empty_directory) == []
+    hanna.rename(site.share, f"{directory}/f", "f")

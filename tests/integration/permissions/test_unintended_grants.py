@@ -106,6 +106,20 @@ def test_entries_from_a_mode_do_not_pass_a_closed_directory(site, connect_user, 
     assert site.list_readers(path) == list(UIDS)
 
 
+def test_inherited_posix_entry_of_a_user_does_not_pass_a_closed_directory(root_site):
+    site, path = root_site, "hr/2027/plan"
+    create_posix_directory(site, "hr", GID, 0o777)
+    create_posix_directory(site, "hr/2027", GID, 0o777)
+    subprocess.run(["setfacl", "-d", "-m", f"u:{UIDS['erik']}:rwx,g::-,o::-",
+                    site.directory / "hr/2027"], check=True)
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.create_file("lena", path)
+    site.set_acl("hr", *PRIVATE)
+    site.set_acl(path, "--owner", "hanna")
+    site.set_acl(path, "--inherit")
+    assert site.list_readers(path) == ["hanna"]
+
+
 @pytest.mark.parametrize("content", ["", "private"])
 def test_file_with_the_sticky_bit_stays_behind_its_closed_directory(root_site, content):
     site = root_site

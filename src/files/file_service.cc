@@ -67,6 +67,18 @@ Task<Result<OpenResult>> OpenVersion(FileService& service, const Tree& tree, std
   co_return co_await service.Open(**version, path, options);
 }
 
+// Below a DFS link, only the target's server decides about the access and the names.
+Task<Result<OpenResult>> PreferReferral(FileService& files, const Tree& tree, std::string_view path,
+                                        Task<Result<OpenResult>> open) {
+  auto result = co_await std::move(open);
+  if (result ||
+      (result.error() != Status::kAccessDenied && result.error() != Status::kObjectNameInvalid)) {
+    co_return result;
+  }
+  if (co_await files.FindDfsLink(tree, path)) co_return Fail(Status::kPathNotCovered);
+  co_return result;
+}
+
 }  // namespace
 
 FileService::FileService(Environment environment, Storage& storage, records::LockService& locks,
@@ -150,9 +162,11 @@ Task<Result<TreePointer>> FileService::ConnectTree(TreeOptions options) {
 Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view path,
                                            OpenOptions options) {
   if (options.version_time) return OpenVersion(*this, tree, path, options);
-  return options.stream_name.empty()
-             ? context_->opener.Open(tree, path, options)
-             : context_->stream_opener.OpenStream(SelectTree(tree, options.access), path, options);
+  auto open = options.stream_name.empty() ? context_->opener.Open(tree, path, options)
+                                          : context_->stream_opener.OpenStream(
+                                                SelectTree(tree, options.access), path, options);
+  if (tree.options.is_dfs_root) return PreferReferral(*this, tree, path, std::move(open));
+  return open;
 }
 
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {

@@ -49,7 +49,7 @@ Task<sessions::AdminResult> RemoveLink(files::FileService& files, const files::T
   if (!link && link.error() != Status::kObjectNameNotFound)
     co_return FailPath(link.error(), request);
   if (!link || files::FoldName(*files::NormalizePath(link->path)) !=
-                   files::FoldName(*files::NormalizePath(request.link().path()))) {
+                   files::FoldName(files::NormalizePath(request.link().path()).value_or(""))) {
     co_return FailRequest(Status::kObjectNameNotFound, "share={:?} has no DFS link at path={:?}",
                           request.share(), request.link().path());
   }

@@ -52,7 +52,14 @@ Task<Status> DfsLinks::TryCreateLink(const Tree& tree, const DfsLink& link,
 }
 
 Task<Result<DfsLink>> DfsLinks::FindDfsLink(const Tree& tree, std::string_view path) {
-  auto normalized_path = NormalizeClientPath(tree, path);
+  // The names that follow the link need be valid only on its target.
+  std::size_t valid_size = 0;
+  while (valid_size < path.size()) {
+    const auto name = path.substr(valid_size, path.find_first_of("/\\", valid_size) - valid_size);
+    if (!name.empty() && !IsValidName(name)) break;
+    valid_size += name.size() + 1;
+  }
+  auto normalized_path = NormalizeClientPath(tree, path.substr(0, valid_size));
   if (!normalized_path) co_return Fail(normalized_path.error());
   auto link =
       co_await services_.transactions.resolver.FindDfsLink(tree, *std::move(normalized_path));

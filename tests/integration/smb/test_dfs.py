@@ -136,7 +136,7 @@ def test_only_an_administrator_removes_a_link(dfs_cluster, connect_socket):
     assert client.connect_tree() == Status.SUCCESS
     assert client.create_file("Projects/old", 0x10000, 7)[0] == Status.PATH_NOT_COVERED
 
-    for path in "data/Projects", "data/Projects/old/below", "data/absent":
+    for path in "data/Projects", "data/Projects/old/below", "data/Projects/old/*", "data/absent":
         assert "no DFS link" in dfs_cluster.run_cli("dfs", "remove", path, check=False).stderr
     assert list(list_links(dfs_cluster, "data/Projects")) == ["data/Projects/old"]
     dfs_cluster.run_cli("dfs", "remove", "data/projects/OLD")
@@ -177,3 +177,16 @@ def test_link_can_be_removed_from_a_share_that_is_no_root(dfs_cluster):
     dfs_cluster.run_cli("share", "set", "data", "--dfs-root", "no")
     dfs_cluster.run_cli("dfs", "remove", "data/Projects/old")
     assert os.listdir(dfs_cluster.share_directory / "Projects") == []
+
+
+def test_target_decides_about_access_and_names_below_a_link(dfs_cluster, connect_smb):
+    dfs_cluster.run_cli("dfs", "add", "data/Projects/old", r"\\a\b")
+    dfs_cluster.run_cli("share", "access", "data", "*", "read")
+    dfs_cluster.run_cli("share", "access", "data", "admin", "read")
+    client, root_client = connect_smb(dfs_cluster, 0), connect_smb(dfs_cluster, 1)
+    assert client.create_file("Projects/plan", 0x2, 7, 3)[0] == Status.ACCESS_DENIED
+    assert root_client.connect_tree("IPC$") == Status.SUCCESS
+    for name in "plan", "plan:Zone.Identifier", "\u56f3" * 100:
+        assert client.create_file(f"Projects/old/{name}", 0x2, 7, 3)[0] == Status.PATH_NOT_COVERED
+        referral = get_referrals(root_client, rf"\files\data\Projects\old\{name}")
+        assert referral[0] == r"\files\data\Projects\old"

@@ -6,6 +6,12 @@
 
 **Fix.** Without such a match it searches the first 2,000 entries of each mount, breadth first, for a probe that it has stored through the other. If a search is incomplete and both mounts have the same capacity, it fails and asks for `--file-system-id`. A large mount whose subtree has a quota of its own, or is read-only, can still go unrecognized.
 
+An independent test of that fix found three regressions:
+
+- A third mount that matched only the second got the ID without being recorded as a second mount, so the first mount's shares were refused. A match now stands for the first mount of its ID.
+- A volume inside a share was refused beside a large mount or an unreadable directory, although nobody can specify its ID. An incomplete search now refuses only `share add`, and a snapshot starts none.
+- On slow storage the search exceeded the command's timeout. It now ends after 4 s, and lists no directory once it has 2,000 entries.
+
 **Cost.** Up to 4,000 lookups per other mount of the same type, once per new volume.
 
-**Test.** `test_a_second_mount_of_a_subdirectory_has_the_same_locks` and `test_a_mount_that_is_too_large_to_compare_needs_an_explicit_id`.
+**Test.** `test_a_second_mount_of_a_subdirectory_has_the_same_locks`, and the tests that follow it.

@@ -377,6 +377,75 @@ def test_a_mount_that_is_too_large_to_compare_needs_an_explicit_id(
     add_share(cluster, "second", second.mount_point, "--file-system-id=77")
 
 
+def test_a_third_mount_that_matches_only_the_second_is_served(
+        mount_slow_storage, start_cluster, connect, exit_stack, tmp_path):
+    second, third = mount_slow_storage(), mount_slow_storage()
+    first = exit_stack.enter_context(
+        SlowStorage(second.backing_directory / "teams/cad", tmp_path / "engineering"))
+    (first.mount_point / "file").touch()
+    (third.mount_point / "hr").mkdir()
+    cluster = start_cluster(2)
+    add_share(cluster, "cad", first.mount_point)
+    add_share(cluster, "teams", second.mount_point / "teams")
+    add_share(cluster, "all", third.mount_point)
+    with open_exclusively(connect(cluster, 0), "cad"):
+        assert get_outcome(
+            open_exclusively, connect(cluster, 1), "all", "teams/cad/file") == "SHARING_VIOLATION"
+    assert get_storage_problems(cluster) == []
+
+
+@pytest.mark.parametrize("is_share", [False, True])
+def test_a_volume_inside_a_mount_of_its_type_is_no_second_mount(
+        fuse_support, start_cluster, connect, exit_stack, tmp_path, is_share):
+    def mount_volume(name, mount_point):
+        backing_directory = mount_tmpfs(exit_stack, tmp_path / name)
+        (backing_directory / "file").write_text(name)
+        return exit_stack.enter_context(SlowStorage(backing_directory, mount_point)).mount_point
+
+    outer = mount_volume("outer", tmp_path / "mount")
+    cluster = start_cluster(1)
+    add_share(cluster, "all", outer)
+    inner = mount_volume("inner", outer / "hr")
+    assert (inner / "file").stat().st_ino == (outer / "file").stat().st_ino
+    if is_share:
+        add_share(cluster, "hr", inner)
+    session = connect(cluster)
+    with open_exclusively(session, "all") as first:
+        assert first.read(0, 10) == b"outer"
+        with open_exclusively(session, "all", "hr/file") as second:
+            assert second.read(0, 10) == b"inner"
+
+
+@pytest.mark.parametrize("obstacle", ["size", "error"])
+def test_a_nested_volume_is_served_beside_a_mount_that_cannot_be_searched(
+        mount_slow_storage, start_cluster, connect, exit_stack, tmp_path, obstacle):
+    outer = mount_slow_storage()
+    for index in range(2100 if obstacle == "size" else 1):
+        (outer.backing_directory / f"project-{index}").mkdir()
+    cluster = start_cluster(1)
+    add_share(cluster, "all", outer.mount_point)
+    if obstacle == "error":
+        outer.add_rule("opendir", path="project-0", error=errno.EIO)
+    for share, directory in [("data", cluster.share_directory), ("all", outer.mount_point)]:
+        nested = exit_stack.enter_context(SlowStorage(tmp_path / share, directory / "hr"))
+        (nested.backing_directory / "file").touch()
+        assert connect(cluster).listdir(share, "hr") == ["file"]
+
+
+def test_a_share_is_added_beside_a_slow_mount_of_another_capacity(
+        mount_slow_storage, start_cluster, exit_stack, tmp_path):
+    first = mount_slow_storage()
+    second = exit_stack.enter_context(
+        SlowStorage(mount_tmpfs(exit_stack, tmp_path / "backing"), tmp_path / "second"))
+    for index in range(1900):
+        (first.backing_directory / str(index)).mkdir()
+    cluster = start_cluster(1)
+    add_share(cluster, "first", first.mount_point)
+    first.set_delay(0.005)
+    add_share(cluster, "second", second.mount_point)
+    assert len(set(get_file_system_ids(cluster).values())) == 3
+
+
 def test_a_failed_call_gives_a_nested_volume_no_second_id(
         fuse_support, start_cluster, connect, tmp_path, exit_stack):
     cluster = start_cluster(2)

@@ -5,8 +5,9 @@
 namespace godwit::identity {
 namespace {
 
-constexpr Duration kSecondMountTimeout = 5s;
-constexpr int kMaxVetoCount = 16;  // Of one adoption.
+constexpr Duration kSecondMountTimeout = 8s;
+constexpr Duration kMountSearchTimeout = 4s;  // A part of kSecondMountTimeout.
+constexpr int kMaxVetoCount = 16;             // Of one adoption.
 
 RequestResult<> ChangeNothing(Records& /*records*/) { return {}; }
 
@@ -373,11 +374,12 @@ Task<RequestResult<std::optional<VolumeRoot>>> VolumeRegistry::FindSecondMountWi
   using Outcome = std::optional<RequestResult<std::optional<VolumeRoot>>>;
   const auto run_job = [](VolumeRegistry& self, VolumeRoot root, std::vector<VolumeRoot> others,
                           std::shared_ptr<Outcome> outcome) -> Task<> {
-    const std::uint64_t probe_id = self.registry_.GenerateRandomId();
-    *outcome =
-        co_await self.dependencies_.storage.Run(MakeRootJobKey("/"), [&](FileSystem& file_system) {
-          return FindSecondMount(file_system, root, others, probe_id);
-        });
+    MountProbe probe{self.registry_.GenerateRandomId()};
+    Timer search_timer(self.dependencies_.environment.scheduler);
+    search_timer.Start(kMountSearchTimeout, [&probe] { probe.is_expired = true; });
+    *outcome = co_await self.dependencies_.storage.Run(
+        MakeRootJobKey("/"),
+        [&](FileSystem& file_system) { return FindSecondMount(file_system, root, others, probe); });
     self.completion_.NotifyAll();
   };
   const auto outcome = std::make_shared<Outcome>();

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "identity/shares.h"
-#include "volumes/registry/mount_search.h"
 
 namespace godwit::identity {
 namespace {
@@ -36,7 +35,9 @@ SystemResult<bool> IsReachableThroughMount(FileSystem& file_system, const std::s
   for (std::size_t start = path.size();; start = path.rfind('/', start - 1)) {
     VolumeRoot alias{.path = mount_path + path.substr(start)};
     auto found = ProbeRoot(file_system, alias);
-    if (found && *found && (*found)->inode == (*original)->inode) {
+    // If the directory's mount is inside the other, one alias is `path` itself.
+    if (found && *found && (*found)->inode == (*original)->inode &&
+        (*found)->device != (*original)->device) {
       const auto stored = StoreVolumeId(file_system, path, probe_id, /*cluster_directory=*/"");
       if (!stored) return Fail(stored.error());
       alias.volume.id = probe_id;
@@ -54,8 +55,8 @@ SystemResult<bool> IsReachableThroughMount(FileSystem& file_system, const std::s
 SystemResult<SearchOutcome> SearchForDirectory(FileSystem& file_system, const std::string& path,
                                                const MountEntry& mount,
                                                const MountEntry& other_mount,
-                                               std::uint64_t probe_id) {
-  const auto stored = StoreVolumeId(file_system, path, probe_id, /*cluster_directory=*/"");
+                                               const MountProbe& probe) {
+  const auto stored = StoreVolumeId(file_system, path, probe.volume_id, /*cluster_directory=*/"");
   // Clients cannot change a directory without an ID, and a full volume must remain usable.
   if (stored ? stored->id == 0
              : IsAbsenceError(stored.error()) || stored.error() == errc::no_space_on_device ||
@@ -63,9 +64,9 @@ SystemResult<SearchOutcome> SearchForDirectory(FileSystem& file_system, const st
     return SearchOutcome::kAbsent;
   }
   if (!stored) return Fail(stored.error());
-  const auto outcome =
-      SearchMount(file_system, other_mount.path, path.substr(mount.path.size()), probe_id);
-  RemoveVolumeId(file_system, path, probe_id);
+  const auto outcome = SearchMount(file_system, other_mount.path, path.substr(mount.path.size()),
+                                   probe, mount.device);
+  RemoveVolumeId(file_system, path, probe.volume_id);
   return outcome;
 }
 
@@ -80,15 +81,30 @@ SystemResult<std::uint64_t> ReadCapacity(FileSystem& file_system, const MountEnt
 // both have the same capacity.
 SystemResult<SearchOutcome> CompareMounts(FileSystem& file_system, const std::string& path,
                                           const MountEntry& mount, const std::string& other_path,
-                                          const MountEntry& other_mount, std::uint64_t probe_id) {
-  const auto first = SearchForDirectory(file_system, path, mount, other_mount, probe_id);
+                                          const MountEntry& other_mount, const MountProbe& probe) {
+  const auto first = SearchForDirectory(file_system, path, mount, other_mount, probe);
   if (!first || first == SearchOutcome::kFound) return first;
-  const auto second = SearchForDirectory(file_system, other_path, other_mount, mount, probe_id);
+  const auto second = SearchForDirectory(file_system, other_path, other_mount, mount, probe);
   if (!second || second == SearchOutcome::kFound) return second;
   const bool is_complete = first == SearchOutcome::kAbsent && second == SearchOutcome::kAbsent;
   return is_complete || ReadCapacity(file_system, mount) != ReadCapacity(file_system, other_mount)
              ? SearchOutcome::kAbsent
              : SearchOutcome::kIncomplete;
+}
+
+// Only one device may have an ID without being recorded as a second mount. Returns a root of that
+// device if this host has it, and otherwise `match`.
+VolumeRoot FindFirstMount(FileSystem& file_system, const VolumeRoot& match,
+                          std::span<const VolumeRoot> roots, const std::vector<MountEntry>& mounts,
+                          std::uint64_t own_device) {
+  if (!match.is_second_mount) return match;
+  const auto first = std::ranges::find_if(roots, [&](const VolumeRoot& root) {
+    return root.file_system_id == match.file_system_id && !root.is_second_mount &&
+           FindMount(mounts, root.path).device != own_device &&
+           ProbeRoot(file_system, root).map([](const auto& found) { return found.has_value(); }) !=
+               false;
+  });
+  return first == roots.end() ? match : *first;
 }
 
 }  // namespace
@@ -169,7 +185,7 @@ SystemResult<bool> IsOnLocalMount(FileSystem& file_system, const std::string& pa
 RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
                                                          const VolumeRoot& subject,
                                                          std::span<const VolumeRoot> candidates,
-                                                         std::uint64_t probe_id) {
+                                                         const MountProbe& probe) {
   const auto fail = [&](std::string_view other, errc error) {
     return FailRequest(Status::kUnexpectedIoError, "cannot compare path={:?} with {}: {}",
                        subject.path, other, std::make_error_code(error).message());
@@ -178,6 +194,9 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
   if (!mounts) return fail("the mount table", mounts.error());
   const MountEntry& own_mount = FindMount(*mounts, subject.path);
   if (own_mount.info.is_local) return std::nullopt;
+  const auto find_first_mount = [&](const VolumeRoot& match) {
+    return FindFirstMount(file_system, match, candidates, *mounts, own_mount.device);
+  };
   // Without its volume, a share's path is on a local mount, which says nothing about the volume.
   std::map<std::uint32_t, const VolumeRoot*> absent_shares;
   std::set<std::uint32_t> present_ids;
@@ -192,29 +211,38 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
       absent_shares[root.file_system_id] = &root;
     }
     if (mount.device == own_mount.device || mount.info.type != own_mount.info.type) continue;
-    auto is_same = IsReachableThroughMount(file_system, subject.path, mount.path, probe_id);
+    auto is_same = IsReachableThroughMount(file_system, subject.path, mount.path, probe.volume_id);
     if (is_same == false)
-      is_same = IsReachableThroughMount(file_system, root.path, own_mount.path, probe_id);
+      is_same = IsReachableThroughMount(file_system, root.path, own_mount.path, probe.volume_id);
     if (!is_same) return fail(DescribeRoot(root), is_same.error());
     const auto metadata = ProbeRoot(file_system, root);
     if (!metadata) return fail(DescribeRoot(root), metadata.error());
-    if (*metadata && *is_same) return root;
+    if (*metadata && *is_same) return find_first_mount(root);
     if (*metadata && root.volume.id != 0) unmatched_roots.emplace(mount.id, &root);
   }
+  // Such as a snapshot, whose files have the inode numbers of its origin.
+  if (subject.IsNested() && subject.volume.id == 0) unmatched_roots.clear();
   const VolumeRoot* undecided_root = nullptr;
   for (const auto& [mount_id, root] : unmatched_roots) {
-    const auto outcome = CompareMounts(file_system, subject.path, own_mount, root->path,
-                                       FindMount(*mounts, root->path), probe_id);
+    const MountEntry& mount = FindMount(*mounts, root->path);
+    const auto outcome =
+        CompareMounts(file_system, subject.path, own_mount, root->path, mount, probe);
     if (!outcome) return fail(DescribeRoot(*root), outcome.error());
-    if (outcome == SearchOutcome::kFound) return *root;
-    if (outcome == SearchOutcome::kIncomplete) undecided_root = root;
+    if (outcome == SearchOutcome::kFound) return find_first_mount(*root);
+    // Nobody can specify a nested volume's ID. It shares that of the mount that contains it.
+    if (outcome == SearchOutcome::kIncomplete &&
+        (!subject.IsNested() || mount.id == own_mount.parent_id)) {
+      undecided_root = root;
+    }
   }
+  if (undecided_root != nullptr && subject.IsNested()) return find_first_mount(*undecided_root);
   if (undecided_root != nullptr) {
-    return FailRequest(Status::kInvalidParameter,
-                       "cannot compare path={:?} with {}, whose mount is too large; pass "
-                       "--file-system-id={} if both "
-                       "are on the same storage, and otherwise an ID that no share has",
-                       subject.path, DescribeRoot(*undecided_root), undecided_root->file_system_id);
+    return FailRequest(
+        Status::kInvalidParameter,
+        "cannot compare path={:?} with {}, whose mount cannot be searched completely; pass "
+        "--file-system-id={} if both "
+        "are on the same storage, and otherwise an ID that no share has",
+        subject.path, DescribeRoot(*undecided_root), undecided_root->file_system_id);
   }
   for (const auto& [id, root] : absent_shares) {
     if (present_ids.contains(id)) continue;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "identity/volume_records.h"
+#include "volumes/registry/mount_search.h"
 
 namespace godwit::identity {
 
@@ -45,13 +46,13 @@ SystemResult<VolumeSurvey> SurveyRoots(FileSystem& file_system, const VolumeRoot
 SystemResult<bool> IsOnLocalMount(FileSystem& file_system, const std::string& path);
 
 // Returns one of `candidates` that is on the same network storage as `subject`, through another
-// mount. The proof is that the random `probe_id`, stored through one mount, appears in the other.
-// Touches every mount of the subject's type that has a candidate, and fails if the volume of one is
-// missing, or if one is too large to rule out.
+// mount. The proof is that `probe`, stored through one mount, appears in the other. Touches every
+// mount of the subject's type that has a candidate. Fails if the volume of one is missing, or, for
+// a share, if one is too large to rule out.
 RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system,
                                                          const VolumeRoot& subject,
                                                          std::span<const VolumeRoot> candidates,
-                                                         std::uint64_t probe_id);
+                                                         const MountProbe& probe);
 
 // Requires: `roots` are on one file system.
 SystemResult<RootAliases> ListRootAliases(FileSystem& file_system,

@@ -28,7 +28,7 @@ A fixed part for each kind would refuse a site with many shares and few clients,
 
 ## Exits
 
-An exit must not need a storage call per open file. It syncs only descriptors with unsynced changes, 64 at a time. After a kill, the kernel closes the descriptors one by one, and
+An exit must not need a storage call per open file. It syncs only descriptors with unsynced changes, 64 at a time, and closes its files likewise. After a kill, the kernel closes the descriptors one by one, and
 releases the lease file's lock last. `ExitMarker` shows the peers that the threads have ended before that.
 
 | Option for a killed process | Result |

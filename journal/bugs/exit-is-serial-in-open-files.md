@@ -4,7 +4,7 @@
 
 **Cause.** The exit synced every writable descriptor in sequence. After a kill, the only proof of death was a lock that the kernel releases after a `FLUSH` of each descriptor.
 
-**Fix.** The exit skips clean descriptors, and `ExitMarker` gives an earlier proof. See [the design](../load-and-the-node-lease.md).
+**Fix.** The exit skips clean descriptors and closes its files concurrently, and `ExitMarker` gives an earlier proof. See [the design](../load-and-the-node-lease.md).
 
 **Cost.** An atomic increment per write.
 

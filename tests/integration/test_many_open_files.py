@@ -10,9 +10,9 @@ from local_cluster import wait_until
 FILE_COUNT = 20
 
 
-def open_files(session):
+def open_files(session, count=FILE_COUNT):
     return [session.open("data", f"file{index}", "rw", "r", "create")
-            for index in range(FILE_COUNT)]
+            for index in range(count)]
 
 
 def test_exit_syncs_only_the_files_with_unsynced_changes(start_slow_cluster, connect):
@@ -24,9 +24,19 @@ def test_exit_syncs_only_the_files_with_unsynced_changes(start_slow_cluster, con
     handles[0].write(0, b"more")
     syncs = storage.add_rule("fsync", path="data/file*")
     pid = cluster.get_node_status(0)["pid"]
-    os.kill(pid, signal.SIGINT)
+    os.kill(pid, signal.SIGTERM)
     wait_until(lambda: not Path(f"/proc/{pid}").exists())
     assert [Path(path).name for _, path in syncs.get_calls()] == ["file0"]
+
+
+def test_exit_closes_many_files_concurrently(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    for handle in open_files(connect(cluster), 100):
+        handle.flush()
+    pid = cluster.get_node_status(0)["pid"]
+    with storage.add_rule("flush", path="data/file*", block=True) as closes:
+        os.kill(pid, signal.SIGTERM)
+        closes.wait_until_blocked(10)
 
 
 def test_locks_are_released_while_a_killed_node_closes_its_files(start_slow_cluster, connect):

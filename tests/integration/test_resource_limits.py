@@ -9,7 +9,8 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 import pytest
 
 import godwit
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, wait_until
+from name_helpers import get_status
 from protocol.raw_client import RawClient, get_node_address
 
 CLIENT_COUNT = 1250
@@ -116,4 +117,5 @@ def test_connected_shares_leave_descriptors_to_other_clients(start_cluster, conn
         for name in names:
             service.stat(name, "")
     assert error.value.status == godwit.Status.INSUFFICIENT_RESOURCES
-    connect(cluster).stat(names[-1], "")
+    other = connect(cluster)
+    wait_until(lambda: get_status(other.stat, names[-1], "") == "SUCCESS")

@@ -13,6 +13,7 @@
 #include "frontend/smb/server.h"
 #include "frontend/witness/server.h"
 #include "node/node.h"
+#include "platform/host/open_files.h"
 #include "platform/network/public_addresses.h"
 #include "platform/network/socket.h"
 #include "platform/network/split_transport.h"
@@ -35,6 +36,7 @@ namespace {
 
 constexpr int kRestartSignal = SIGUSR1;  // From the record loop; see `should_restart_`.
 constexpr Duration kCleanExitTimeout = 1500ms;
+constexpr Duration kCloseTimeout = 1s;  // It ends well before the kill timer.
 // By then the peers have acknowledged a recovery's messages, and its backlog has drained.
 constexpr Duration kMemoryReleaseDelay = 2s;
 constexpr Duration kMemoryReleaseInterval = 15s;  // See journal/memory-under-churn.md.
@@ -329,7 +331,11 @@ class Daemon {
              !connection_registry_.GetUsage(local.GetAddress()).connections.empty();
     });
     address_backend_->RemoveAllAddresses();
-    if (!host_.CompleteWrites([this] { node_.PublishOwnDeath([this] { ExitNormally(); }); })) {
+    const auto close_and_exit = [this] {
+      platform::CloseOpenFiles(kCloseTimeout);
+      ExitNormally();
+    };
+    if (!host_.CompleteWrites([this, close_and_exit] { node_.PublishOwnDeath(close_and_exit); })) {
       host_.ExitProcess("exiting without proof of death");
     }
   }

@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <filesystem>
+#include <future>
 #include <map>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -11,45 +13,24 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include "platform/runtime/unique_descriptor.h"
 #include "platform/storage/linux_file_system.h"
 #include "platform/storage/unsynced_descriptors.h"
 
 namespace godwit::platform {
-
 namespace {
 
 constexpr std::size_t kMaxThreadCount = 64;
 
 struct OpenFile {
   int descriptor = 0;
+  dev_t device = 0;
   bool is_local = false;
+  bool is_writable = false;
 };
 
-SystemResult<> SyncConcurrently(const std::vector<OpenFile>& files) {
-  std::atomic<std::size_t> next_index = 0;
-  std::atomic<int> error = 0;
-  const auto sync_files = [&] {
-    for (std::size_t index = next_index++; index < files.size(); index = next_index++) {
-      // No write to a local file can land late, so an error is no reason to fence this host.
-      if (fsync(files[index].descriptor) != 0 && errno != EBADF && !files[index].is_local)
-        error = errno;
-    }
-  };
-  std::vector<std::jthread> threads;
-  try {
-    while (threads.size() + 1 < std::min(files.size(), kMaxThreadCount))
-      threads.emplace_back(sync_files);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads suffice.
-  }
-  sync_files();
-  threads.clear();
-  if (error != 0) return Fail(static_cast<std::errc>(error.load()));
-  return {};
-}
-
-}  // namespace
-
-SystemResult<> SyncOpenFiles() {
+// Returns the regular files and directories, without O_PATH descriptors.
+SystemResult<std::vector<OpenFile>> ListOpenFiles() {
   std::vector<OpenFile> files;
   const auto file_system = CreateLinuxFileSystem(nullptr);
   std::map<dev_t, bool> is_device_local;
@@ -71,16 +52,74 @@ SystemResult<> SyncOpenFiles() {
         is_device_local.try_emplace(makedev(status.stx_dev_major, status.stx_dev_minor));
     if (is_new)
       device->second = file_system->GetMountInfo(Descriptor{file}).value_or(MountInfo{}).is_local;
-    const bool is_local = device->second;
-    // SQLite writes its local files without a FileSystem.
-    if (is_writable && (is_local || MayHaveUnsyncedChanges(Descriptor{file})))
-      files.push_back({file, is_local});
-    // syncfs waits for a close that is still in progress, but does not reach a FUSE server.
-    if (is_new && !is_local && syncfs(file) != 0 && errno != EBADF)
-      return Fail(static_cast<std::errc>(errno));
+    files.push_back({file, device->first, device->second, is_writable});
   }
   if (error) return Fail(static_cast<std::errc>(error.value()));
-  return SyncConcurrently(files);
+  return files;
+}
+
+void VisitConcurrently(const std::vector<OpenFile>& files, const auto& visit) {
+  std::atomic<std::size_t> next_index = 0;
+  const auto visit_files = [&] {
+    for (std::size_t index = next_index++; index < files.size(); index = next_index++)
+      visit(files[index]);
+  };
+  std::vector<std::jthread> threads;
+  try {
+    while (threads.size() + 1 < std::min(files.size(), kMaxThreadCount))
+      threads.emplace_back(visit_files);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads suffice.
+  }
+  visit_files();
+}
+
+}  // namespace
+
+SystemResult<> SyncOpenFiles() {
+  auto files = ListOpenFiles();
+  if (!files) return Fail(files.error());
+  // syncfs waits for a close that is still in progress, but does not reach a FUSE server.
+  std::set<dev_t> synced_devices;
+  for (const OpenFile& file : *files) {
+    if (file.is_local || synced_devices.contains(file.device)) continue;
+    if (syncfs(file.descriptor) == 0) {
+      synced_devices.insert(file.device);
+    } else if (errno != EBADF) {
+      return Fail(static_cast<std::errc>(errno));
+    }
+  }
+  // SQLite writes its local files without a FileSystem.
+  std::erase_if(*files, [](const OpenFile& file) {
+    return !file.is_writable ||
+           !(file.is_local || MayHaveUnsyncedChanges(Descriptor{file.descriptor}));
+  });
+  std::atomic<int> error = 0;
+  VisitConcurrently(*files, [&error](const OpenFile& file) {
+    // No write to a local file can land late, so an error is no reason to fence this host.
+    if (fsync(file.descriptor) != 0 && errno != EBADF && !file.is_local) error = errno;
+  });
+  if (error != 0) return Fail(static_cast<std::errc>(error.load()));
+  return {};
+}
+
+void CloseOpenFiles(Duration timeout) {
+  auto files = ListOpenFiles().value_or(std::vector<OpenFile>());
+  std::erase_if(files, [](const OpenFile& file) {
+    return file.is_local || file.descriptor <= STDERR_FILENO;
+  });
+  if (files.size() <= kMaxThreadCount) return;  // The exit takes little longer for these.
+  std::packaged_task<void()> task([files = std::move(files)] {
+    // Other threads still use the numbers, which must not be given to another file.
+    const UniqueDescriptor replacement(open("/dev/null", O_PATH | O_CLOEXEC));
+    VisitConcurrently(
+        files, [&](const OpenFile& file) { dup3(*replacement, file.descriptor, O_CLOEXEC); });
+  });
+  const std::future<void> completion = task.get_future();
+  try {
+    std::thread(std::move(task)).detach();
+    completion.wait_for(timeout);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): the exit closes them.
+  }
 }
 
 }  // namespace godwit::platform

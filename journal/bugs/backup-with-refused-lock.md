@@ -6,6 +6,8 @@
 
 **Fix.** A backup gets a lock only after its grant. No orphan is restored with a lock that an enforced guard has.
 
-**Cost.** A durable handle's granted lock takes the record's round trip and then the backup's. A refusal takes no backup message any more.
+**Cost.** A durable handle's granted lock takes the record's round trip and then the backup's. So `lock_shared_file` has 2 serial round trips in [the budgets](../../docs/budgets.md), against a target of 1. A refusal takes no backup message any more. Native handles have no backups.
+
+**Not built.** A backup could mark the requested lock as tentative, and the guard could drop it if it conflicts. That would save the round trip, but needs a new format of backups and guards.
 
 **Test.** `RefusedLockInProgressIsNotInTheBackup`, `OrphanIsNotRestoredWithTheLockOfAnEnforcedOne`.

@@ -9,6 +9,10 @@ namespace godwit::sessions {
 namespace {
 
 constexpr Duration kExpectedReconnectionTimeout = 5s;
+// A node that is silent to all others is evicted sooner, so this one has had a failed link.
+constexpr Duration kMinLinkFailureDuration = 8s;
+// The enforcement still ends within 15 s of that failure.
+constexpr Duration kLinkFailureExtension = 2700ms;
 constexpr Duration kExpiryInterval = 10s;  // The guards expire on time.
 
 HandleSet ParseBackup(const std::string& encoding) {
@@ -40,7 +44,8 @@ BackupStore::BackupStore(Environment environment, records::OrphanGuards& guards)
 }
 
 void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch) {
-  auto& [backups, message_time, moves] = origins_[origin];
+  auto& [backups, message_time, can_extend_enforcement, moves] = origins_[origin];
+  can_extend_enforcement = batch.overdue_duration() == 0;
   message_time = environment_.scheduler.GetTime() - Duration(batch.overdue_duration());
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
@@ -88,6 +93,18 @@ void BackupStore::DiscardBackups(HandleFilter filter) {
     });
   }
   RemoveOrphans([&](const HandleState& state) { return filter(state.durability()); });
+}
+
+void BackupStore::HandleEvictions(std::span<const Member> evicted_members) {
+  for (const Member member : evicted_members) {
+    const auto entry = origins_.find(member.id);
+    if (entry == origins_.end()) continue;
+    Origin& origin = entry->second;
+    if (std::exchange(origin.can_extend_enforcement, false) &&
+        environment_.scheduler.GetTime() >= origin.message_time + kMinLinkFailureDuration) {
+      origin.message_time += kLinkFailureExtension;
+    }
+  }
 }
 
 void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {

@@ -26,6 +26,8 @@ class BackupStore {
   bool HasBackup(const Locate& query) const;
   // Also discards the orphans that `filter` selects.
   void DiscardBackups(HandleFilter filter);
+  // Extends the enforcement for a node whose heartbeats have stopped only on its link to this one.
+  void HandleEvictions(std::span<const Member> evicted_members);
   // See records::OrphanGuards::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
 
@@ -64,6 +66,7 @@ class BackupStore {
   struct Origin {
     boost::unordered_flat_map<HandleId, Backup> backups;
     Time message_time;  // Of its latest batch, or of the earlier failure of its lease renewal.
+    bool can_extend_enforcement = false;  // That batch was not overdue, and precedes its eviction.
     // The backups that also count for the node to which their handles move.
     std::map<HandleId, Move> moves;
   };

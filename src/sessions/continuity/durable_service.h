@@ -51,6 +51,7 @@ class DurableService {
 
   void HandleView(const cluster_log::View& view) {
     poll_.HandleView(view);
+    store_.HandleEvictions(view.evicted);
     mover_.HandleView();
   }
   void HandleMessage(NodeId sender, const Message& message);

@@ -121,6 +121,7 @@ Task<Status> CachingClient::Open() {
       .disposition = is_truncating ? files::Disposition::kOverwrite : files::Disposition::kOpen,
       .is_write_through = true,
       .lease = &request_};
+  has_expired_write_caching_ = false;
   is_only_writer_ = can_write_ && options.share == locking::Access::kNone;
   return CallOnNode([=, this]() -> Task<Status> {
     const std::size_t truncation = is_truncating ? model_.StartWrite(&cache_, false) : 0;
@@ -162,8 +163,10 @@ Task<bool> CachingClient::Reconnect() {
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
     const auto opened = co_await session_->GetDurableOpener().Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
-    if (opened == Fail(Status::kObjectNameNotFound) && (MustReconnect() || MustSurviveFailure()))
+    if (opened == Fail(Status::kObjectNameNotFound) && !has_expired_write_caching_ &&
+        (MustReconnect() || MustSurviveFailure())) {
       cluster_.ReportViolation(fmt::format("a handle was lost without a cause: client={}", index_));
+    }
     if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
     if (MustReconnect()) cluster_.RecordEvent("client.required_reconnection", daemon_->GetId());
@@ -426,6 +429,8 @@ Task<> CachingClient::AnswerBreak() {
     co_await session_->GetClientCaches().PrepareAcknowledgement(handle_id_, retained);
     // Like the SMB front end, execute no acknowledgement after the session has ended.
     if (session_->HasEnded()) co_return Status::kSessionLost;
+    has_expired_write_caching_ = HasAny(retained, Caching::kWrite) && cache_.break_time != kNever &&
+                                 simulation_.GetTime() >= cache_.break_time + 35s;
     cache_.break_time = kNever;
     if (request_.is_key_of_inode) {
       if (!co_await session_->GetClientCaches().AcknowledgeFlush(*request_.key, retained))

@@ -68,6 +68,9 @@ class CachingClient final : NodeClient {
   Duration loss_time_{};  // Of the handle's connection.
   sessions::HandleId handle_id_{};
   bool can_write_ = false;
+  // A break has timed out, and no acknowledgement has given write caching up since. The handle then
+  // cannot reconnect.
+  bool has_expired_write_caching_ = false;
   bool is_only_writer_ = false;            // Its handle is awaited for a short time.
   std::optional<std::uint32_t> grant_id_;  // Of a Linux writer that has got write caching.
   std::uint32_t lock_request_count_ = 0;

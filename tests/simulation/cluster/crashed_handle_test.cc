@@ -275,8 +275,9 @@ class PersistentCluster : sessions::ClientLink {
     return version ? Status::kSuccess : version.error();
   }
 
+  void DelayRestart(int node) { cluster_.DelayRestart(static_cast<NodeId>(node), 60s); }
   void Kill(int node) {
-    cluster_.DelayRestart(static_cast<NodeId>(node), 60s);
+    DelayRestart(node);
     daemons[node]->Kill();
   }
   void FailFenceAgentFor(Duration duration) { cluster_.FailFenceAgentFor(duration); }
@@ -608,6 +609,28 @@ TEST_F(RestorationTest, EnforcementCountsFromTheFailureOfTheLeaseRenewal) {
   EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kLockNotGranted);
   cluster->simulation.RunFor(2900ms);
   EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, EnforcementAfterAFailedLinkLastsAsLongAsTheReleaseTimeAllows) {
+  StartCluster(CreateCrashScenario(3));
+  const sessions::SessionPointer standby = cluster->Connect(0);
+  std::vector<sessions::HandleId> standby_ids;
+  for (int index = 0; index < kDocumentCount; ++index) {
+    const Document document = OpenDocument(index, {.is_persistent = true});
+    ASSERT_EQ(cluster->ChangeLock(*owner, document.request.handle_id, kImmediateLock),
+              Status::kSuccess);
+    standby_ids.push_back(OpenPlainHandle(*standby, document.path));
+  }
+  // Node 2 gets no heartbeat of the owner's node for 9 s before that node's eviction.
+  const Duration failure_time = cluster->simulation.GetTime();
+  cluster->simulation.GetNetwork().HoldLink(NodeId{1}, NodeId{2});
+  cluster->simulation.RunFor(6s);
+  cluster->DelayRestart(1);
+  cluster->daemons[1]->GetProcess().Pause();
+  cluster->WaitForDeath(1);
+  cluster->simulation.RunFor(failure_time + 14s - cluster->simulation.GetTime());
+  for (const sessions::HandleId id : standby_ids)
+    EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kLockNotGranted);
 }
 
 // A client ignores a break that precedes the response to its create.

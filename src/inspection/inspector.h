@@ -38,7 +38,7 @@ class Inspector {
         files_(modules.files),
         sessions_(modules.sessions),
         poll_(environment_.scheduler, std::move(send)),
-        session_reporter_(environment_, records_, identities_, sessions_),
+        session_reporter_(environment_, records_, identities_, files_, sessions_),
         doctor_(environment_, modules.storage, poll_, identities_, files_,
                 std::move(cluster_directory), std::move(diagnose_host)),
         run_action_(std::move(run_action)) {}

@@ -27,10 +27,8 @@ void AddConnections(const Session& session, Report::Session& entry) {
   }
 }
 
-files::SharePath GetSharePath(const Session& session, HandleId handle_id) {
-  const sessions::HandleTable& handles = session.GetHandles();
-  return ToSharePath(handles.Find(handle_id)->tree->options, session.GetShareName(handle_id),
-                     handles.GetInfo(handle_id)->path);
+std::string FormatPath(const files::SharePath& path) {
+  return path.share + (path.path.empty() ? "" : "/") + path.path;
 }
 
 }  // namespace
@@ -50,23 +48,38 @@ class SessionReporter::Search {
         share_paths_[identity::FoldName(share.name())] = share.path();
       }
     }
+    std::map<std::uint64_t, sessions::SessionPointer> sessions;  // Null for a durable handle.
+    for (const sessions::SessionPointer& session : reporter_.sessions_.ListSessions()) {
+      const std::uint64_t id = ToInteger(session->GetId());
+      if (IsSelected(id, session->GetUser().name)) sessions.emplace(id, session);
+    }
+    const bool lists_handles = request_.subject() == proto::InspectRequest::HANDLES;
+    for (const HandleId id : lists_handles ? GetDurableTable().ListHandleIds() : HandleIdList()) {
+      if (++examined_count_ % kSliceSize == 0) co_await EndSlice();
+      const auto handle = FindDisconnectedHandle(reporter_.sessions_, id);
+      if (handle && IsSelected(ToInteger(id), handle->durability.user_name()))
+        sessions.emplace(ToInteger(id), nullptr);
+    }
+
     Report report;
     std::size_t byte_count = 0;
-    for (const sessions::SessionPointer& session : reporter_.sessions_.ListSessions()) {
-      if (!IsSelected(*session)) continue;
+    for (const auto& [id, session] : sessions) {
       if (byte_count >= kPageByteCount) {
         report.set_has_more(true);
         break;
       }
       Report::Session entry;
-      if (request_.subject() == proto::InspectRequest::HANDLES) {
+      if (!session) {
+        if (++examined_count_ % kSliceSize == 0) co_await EndSlice();
+        if (!DescribeDisconnectedHandle(HandleId{id}, entry)) continue;
+      } else if (lists_handles) {
         co_await AddHandles(*session, entry);
         if ((request_.has_file() || request_.selects_waiters()) && entry.handles().empty())
           continue;
       } else {
         AddConnections(*session, entry);
       }
-      DescribeSession(*session, entry);
+      if (session) DescribeSession(*session, entry);
       byte_count += entry.ByteSizeLong();
       *report.add_sessions() = std::move(entry);
     }
@@ -75,21 +88,63 @@ class SessionReporter::Search {
 
  private:
   using Waiters = std::multimap<locking::EntryId, records::WaiterClaim>;  // By handle.
+  using HandleIdList = std::vector<HandleId>;
 
-  bool IsSelected(const Session& session) const {
-    const std::uint64_t id = ToInteger(session.GetId());
+  sessions::DurableTable& GetDurableTable() {
+    return reporter_.sessions_.GetDurableService().GetTable();
+  }
+
+  Task<> EndSlice() {
+    co_await SleepFor(reporter_.environment_.scheduler, 1us);
+    waiters_.reset();
+  }
+
+  bool IsSelected(std::uint64_t id, const std::string& user) const {
     return id > request_.start_after() &&
            (!request_.has_session_id() || id == request_.session_id()) &&
            (!request_.has_user() ||
-            identity::FoldName(session.GetUser().name) == identity::FoldName(request_.user()));
+            identity::FoldName(user) == identity::FoldName(request_.user()));
   }
 
-  bool IsSelected(const Session& session, HandleId handle_id, const files::Handle& handle) {
-    if (request_.selects_waiters() && GetDataClaim(handle).pending_request_count == 0) return false;
-    if (tree_path_.empty()) return !key_ || GetFileKey(handle) == *key_;
-    const auto [share, path] = GetSharePath(session, handle_id);
-    return files::IsAtOrBelow(GetFoldedPath(share_paths_[identity::FoldName(share)], path),
-                              tree_path_);
+  // Adds the handle to `entry` if the request selects it. Returns false if it omits a part.
+  bool AddHandle(HandleId id, const files::Handle& handle, const std::string& share,
+                 Report::Session& entry) {
+    if (request_.has_start_after_handle() && ToInteger(id) <= request_.start_after_handle())
+      return true;
+    const records::HandleClaim& claim = GetDataClaim(handle);
+    if (request_.selects_waiters() && claim.pending_request_count == 0) return true;
+    if (key_ && GetFileKey(handle) != *key_) return true;
+    const files::SharePath path =
+        ToSharePath(handle.tree->options, share, reporter_.files_.GetHandleInfo(handle).path);
+    if (!tree_path_.empty() &&
+        !files::IsAtOrBelow(GetFoldedPath(share_paths_[identity::FoldName(path.share)], path.path),
+                            tree_path_)) {
+      return true;
+    }
+    if (IsSessionFull()) return false;
+    Report::Handle& described = *entry.add_handles();
+    described.set_id(ToInteger(id));
+    described.set_path(FormatPath(path));
+    described.set_access(ToInteger(claim.open.mode.access));
+    described.set_share_mode(ToInteger(claim.open.mode.share));
+    described.set_age_seconds(reporter_.ages_.GetAgeSeconds(claim.open.id));
+    session_byte_count_ += described.ByteSizeLong();
+    return AddWaiters(claim, described) && AddGrantedLocks(claim, described);
+  }
+
+  // Returns false if it has reconnected or ended, or the request does not select it.
+  bool DescribeDisconnectedHandle(HandleId id, Report::Session& entry) {
+    const auto handle = FindDisconnectedHandle(reporter_.sessions_, id);
+    if (!handle) return false;
+    session_byte_count_ = 0;
+    entry.set_is_truncated(!AddHandle(id, *handle->handle, handle->durability.share(), entry));
+    if (entry.handles().empty()) return false;
+    entry.set_id(ToInteger(id));
+    entry.set_node_id(ToInteger(reporter_.environment_.self.id));
+    entry.set_user(handle->durability.user_name());
+    entry.set_handle_count(1);
+    entry.set_lock_count(entry.handles(0).locks_size());
+    return true;
   }
 
   void DescribeSession(const Session& session, Report::Session& entry) const {
@@ -108,36 +163,17 @@ class SessionReporter::Search {
 
   Task<> AddHandles(const Session& session, Report::Session& entry) {
     session_byte_count_ = 0;
-    std::vector<HandleId> handle_ids = session.GetHandles().ListIds();
-    if (request_.has_start_after_handle()) {
-      std::erase_if(handle_ids,
-                    [&](HandleId id) { return ToInteger(id) <= request_.start_after_handle(); });
-    }
+    HandleIdList handle_ids = session.GetHandles().ListIds();
     std::ranges::sort(handle_ids);
     for (const HandleId handle_id : handle_ids) {
-      if (++examined_count_ % kSliceSize == 0) {
-        co_await SleepFor(reporter_.environment_.scheduler, 1us);
-        waiters_.reset();
-      }
+      if (++examined_count_ % kSliceSize == 0) co_await EndSlice();
       const files::Handle* handle = session.GetHandles().Find(handle_id);
-      if (handle == nullptr || !IsSelected(session, handle_id, *handle)) continue;
-      if (IsSessionFull() || !DescribeHandle(session, handle_id, *entry.add_handles())) {
+      if (handle != nullptr &&
+          !AddHandle(handle_id, *handle, session.GetShareName(handle_id), entry)) {
         entry.set_is_truncated(true);
         break;
       }
     }
-  }
-
-  // Returns false if it omits locks.
-  bool DescribeHandle(const Session& session, HandleId handle_id, Report::Handle& entry) {
-    const records::HandleClaim& claim = GetDataClaim(*session.GetHandles().Find(handle_id));
-    entry.set_id(ToInteger(handle_id));
-    entry.set_path(GetHandlePath(session, handle_id));
-    entry.set_access(ToInteger(claim.open.mode.access));
-    entry.set_share_mode(ToInteger(claim.open.mode.share));
-    entry.set_age_seconds(reporter_.ages_.GetAgeSeconds(claim.open.id));
-    session_byte_count_ += entry.ByteSizeLong();
-    return AddWaiters(claim, entry) && AddGrantedLocks(claim, entry);
   }
 
   bool AddWaiters(const records::HandleClaim& claim, Report::Handle& entry) {
@@ -202,8 +238,16 @@ std::string GetFoldedPath(const std::string& share_path, const std::string& path
 }
 
 std::string GetHandlePath(const Session& session, HandleId handle_id) {
-  const auto [share, path] = GetSharePath(session, handle_id);
-  return share + (path.empty() ? "" : "/") + path;
+  const sessions::HandleTable& handles = session.GetHandles();
+  return FormatPath(ToSharePath(handles.Find(handle_id)->tree->options,
+                                session.GetShareName(handle_id), handles.GetInfo(handle_id)->path));
+}
+
+sessions::DurableHandlePointer FindDisconnectedHandle(sessions::SessionManager& sessions,
+                                                      HandleId id) {
+  auto handle = sessions.GetDurableService().GetTable().Find(id);
+  return handle && handle->phase == sessions::DurableHandle::Phase::kDisconnected ? handle
+                                                                                  : nullptr;
 }
 
 }  // namespace godwit::inspection

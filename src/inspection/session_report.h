@@ -5,18 +5,22 @@
 #include "inspection/poll.h"
 #include "inspection/report.h"
 #include "records/record_manager.h"
+#include "sessions/continuity/durable_service.h"
 #include "sessions/session_manager.h"
 
 namespace godwit::inspection {
 
-// Lists this node's sessions with their handles and locks.
+// Lists this node's sessions with their handles and locks. A disconnected durable handle has no
+// session, so HANDLES reports it in an entry of its own, which has the handle's ID.
 class SessionReporter {
  public:
   SessionReporter(Environment environment, records::RecordManager& records,
-                  identity::IdentityService& identities, sessions::SessionManager& sessions)
+                  identity::IdentityService& identities, files::FileService& files,
+                  sessions::SessionManager& sessions)
       : environment_(environment),
         records_(records),
         identities_(identities),
+        files_(files),
         sessions_(sessions),
         ages_(environment.scheduler, records.GetClaims()) {}
 
@@ -30,6 +34,7 @@ class SessionReporter {
   Environment environment_;
   records::RecordManager& records_;
   identity::IdentityService& identities_;
+  files::FileService& files_;
   sessions::SessionManager& sessions_;
   ClaimAges ages_;
 };
@@ -39,5 +44,9 @@ std::string GetFoldedPath(const std::string& share_path, const std::string& path
 
 // Returns SHARE/PATH. Requires: the handle is open.
 std::string GetHandlePath(const sessions::Session& session, sessions::HandleId handle_id);
+
+// Returns null unless this node keeps the durable handle `id` for its client's reconnection.
+sessions::DurableHandlePointer FindDisconnectedHandle(sessions::SessionManager& sessions,
+                                                      sessions::HandleId id);
 
 }  // namespace godwit::inspection

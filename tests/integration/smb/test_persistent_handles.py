@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from administration.helpers import query_cli, select_fields
 from local_cluster import wait_until
 from smb.leasing_client import Handle, LeasingClient
 from smb.raw_client import (EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Command, SigningClient, Status,
@@ -204,3 +205,26 @@ def test_smbtorture_gets_persistent_handles_and_replays_them(available_cluster, 
                                *(f"smb2.{test}" for test in tests)).stdout
     assert re.findall(r"^(success|failure|error|skip): ", output, re.MULTILINE) == (
         ["success"] * len(tests)), output
+
+
+@pytest.mark.parametrize("uses_earlier_id", [False, True])
+def test_disconnected_handle_is_listed_and_can_be_closed(
+        available_cluster, connect_persistent, uses_earlier_id):
+    holder, client = (connect_persistent(available_cluster, node_id) for node_id in (0, 1))
+    handles = [open_and_lock(holder, path, share="r") for path in ("ledger", "other")]
+    [earlier] = query_cli(available_cluster, "who", "data/ledger")["handles"]
+    holder.close()
+
+    def find_disconnected_handle():
+        report = query_cli(available_cluster, "--node", 2, "who", "data/ledger")
+        return report["handles"] and report["handles"][0]["handle"] != earlier["handle"] and report
+
+    report = wait_until(find_disconnected_handle, 10)
+    assert select_fields(report["handles"], "user", "path") == [("admin", "data/ledger")]
+    assert len(report["locks"]) == 1
+    assert len(query_cli(available_cluster, "who", "data")["handles"]) == 2
+    entry = earlier if uses_earlier_id else report["handles"][0]
+    available_cluster.run_cli("--node", 2, "handle", "close", entry["handle"])
+    assert client.lock_range(client.open_file("ledger")) == Status.SUCCESS
+    assert client.reconnect_persistent("ledger", handles[0]).status == Status.OBJECT_NAME_NOT_FOUND
+    assert client.reconnect_persistent("other", handles[1]).status == Status.SUCCESS

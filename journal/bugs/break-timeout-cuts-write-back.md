@@ -13,7 +13,8 @@ once and a tenth in the long run.
 
 **Rejected.** Charging exempt frames as debt, which would block the user's next request for up to a client's timeout.
 
-**Cost.** A holder that keeps writing to the file delays the opener for as long, as a handle that denies sharing could. So does one whose frames a
-rate limit keeps holding. Each break has a timer per second.
+**Cost.** A holder that keeps writing to the file delays the opener for as long, as a handle that denies sharing could. Held frames and a blocked write stop the time for at most 300 s
+since the last write. The first version had no such limit, and an independent test showed a silent holder whose rate-limited writes to another file kept an opener waiting. Each break has a timer per second.
 
-**Tests.** `test_only_a_silent_holder_loses_its_lease`, `test_rate_limit_delays_no_acknowledgement`, `ServingClockTest`.
+**Tests.** `test_only_a_silent_holder_loses_its_lease`, `test_rate_limit_delays_no_acknowledgement`, `ServingClockTest`,
+`DelayOfABreakEndsUnlessItsClientWrites`.

@@ -9,6 +9,8 @@ using enum Caching;
 
 constexpr std::array kCachingKinds = {kRead, kHandle, kWrite};
 constexpr Duration kBreakCheckInterval = 1s;
+// A rate limit can hold a client's unrelated requests for ever, and that client may never answer.
+constexpr Duration kMaxBreakDelay = 300s;
 
 }  // namespace
 
@@ -244,14 +246,17 @@ void LeaseTable::ChangeLease(LeaseEntry& entry,
 
 void LeaseTable::StartBreakTimeout(LeaseEntry& entry, Duration timeout) {
   entry.break_deadline = environment_.serving_clock.GetTime() + timeout;
+  entry.break_delay = {};
   entry.timeout = std::make_unique<Timer>(environment_.serving_clock);
   ScheduleBreakCheck(entry);
 }
 
 void LeaseTable::NoteWriteBack(const HandleClaim& handle) {
   LeaseEntry* const entry = handle.lease;
-  if (entry != nullptr && entry->timeout && HasAny(entry->lease.GetState().caching, kWrite))
-    entry->break_deadline = environment_.serving_clock.GetTime() + options_.lease_break_timeout;
+  if (entry == nullptr || !entry->timeout || !HasAny(entry->lease.GetState().caching, kWrite))
+    return;
+  entry->break_deadline = environment_.serving_clock.GetTime() + options_.lease_break_timeout;
+  entry->break_delay = {};
 }
 
 bool LeaseTable::IsReconnectionExpected(const LeaseHandle& handle) {
@@ -270,8 +275,9 @@ void LeaseTable::ScheduleBreakCheck(LeaseEntry& entry) {
 
 void LeaseTable::CheckBreak(LeaseEntry& entry, Time previous_time) {
   const Time now = environment_.serving_clock.GetTime();
-  if (entry.last_break &&
+  if (entry.last_break && entry.break_delay < kMaxBreakDelay &&
       handlers_.is_break_delayed({entry.handles.data(), entry.handles.size()}, *entry.last_break)) {
+    entry.break_delay += now - previous_time;
     entry.break_deadline =
         std::min(entry.break_deadline + (now - previous_time), now + options_.lease_break_timeout);
   } else if (now >= entry.break_deadline) {

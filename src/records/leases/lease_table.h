@@ -48,6 +48,7 @@ struct LeaseEntry {
   boost::container::small_vector<LeaseHandle, 1> handles;
   std::unique_ptr<Timer> timeout;           // Exists during a break.
   Time break_deadline;                      // On Environment::serving_clock.
+  Duration break_delay{};                   // Excluded from the timeout since its latest start.
   std::unique_ptr<Timer> read_break_timer;  // Exists while a change waits for that break.
   std::list<LeaseEntry>::iterator position;
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.

@@ -250,7 +250,9 @@ def test_cached_write_that_outlasts_its_break_replaces_no_save(mounted_cluster, 
             storage.add_rule("write", path="data/file", block=True) as rule:
         holder.send_request(Command.WRITE, encode_write(handle.file_id, 0, b"stale data"))
         rule.wait_until_blocked()
-        client.open_file("file")  # It waits for the break's timeout.
+        # A break of only handle caching times out even while a cached write is blocked.
+        assert client.try_open("file", "r", "r") == Status.SHARING_VIOLATION
+        client.open_file("file")
         save = start_save(executor, client)
     assert holder.receive_final_response().status == Status.SUCCESS
     check_save(client, save)

@@ -102,6 +102,19 @@ TEST_F(LeaseTest, OriginTimesOutItsClient) {
   EXPECT_EQ(retained_states, std::vector{Caching::kRead});
 }
 
+TEST_F(LeaseTest, DelayOfABreakEndsUnlessItsClientWrites) {
+  GetLeases(1).SetHandlers({.send_break = [](auto, const records::LeaseBreak&) {},
+                            .is_break_delayed = [](auto, const auto&) { return true; }});
+  const Handle holder = OpenLeased(1, Caching::kAll);
+  const Future opening(StartOpen(2, Caching::kRead));
+  simulation.RunFor(330s);
+  EXPECT_TRUE(simulation.RunTask(holder.service.ReserveRange(holder.claim, kWriteRange)));
+  simulation.RunFor(330s);
+  EXPECT_FALSE(opening.IsReady());
+  simulation.RunFor(10s);
+  EXPECT_TRUE(opening.IsReady());
+}
+
 TEST_F(LeaseTest, CachedWriteFailsAfterATimeoutAndAnotherClientsWrite) {
   const auto write = [this](Handle handle) {
     return simulation.RunTask(handle.service.ReserveRange(handle.claim, kWriteRange)).has_value();

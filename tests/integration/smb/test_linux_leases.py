@@ -93,19 +93,20 @@ def test_break_awaits_a_client_that_disconnects(fresh_cluster, connect_smb, conn
 def test_lock_awaits_its_client_after_a_crash(fresh_cluster, connect_smb, connect_leasing, caching):
     is_cached = "W" in caching
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
-    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
     other = connect_leasing(fresh_cluster, 1)
     handle = old_client.open_persistent("file", caching)
     if not is_cached:
         assert old_client.lock_range(handle.file_id) == Status.SUCCESS
         other_id = other.open_file("file")
     fresh_cluster.kill_node(0)
+    wait_until(lambda: 0 not in fresh_cluster.get_active_node_ids())
     if is_cached:
         other.send_open("file")
-        wait_until(lambda: 0 not in fresh_cluster.get_active_node_ids())
         time.sleep(0.5)  # Without the enforcement, the open completes meanwhile.
     else:
         assert other.lock_range(other_id) == Status.LOCK_NOT_GRANTED
+    # An earlier tree connect would announce the reconnection, which also enforces the guard.
+    client = connect_smb(fresh_cluster, 2, CachingLinuxClient)
     handle = client.reconnect_handle("file", handle)
     assert handle.status == Status.SUCCESS
     if is_cached:

@@ -8,4 +8,4 @@
 
 **Open.** The same after a connection's reset is fixed.
 
-**Expected failure.** `test_replayed_creation_succeeds_after_a_crash`.
+**Expected failure.** `test_persistent_creation_is_replayed_after_a_crash`.

@@ -55,15 +55,3 @@ def test_handle_survives_a_crash_after_another_clients_rename(
     statuses = list_reconnection_statuses(fresh_cluster, connect_leasing, {"new": handle}, 1)
     with expect_failure():
         assert statuses == [Status.SUCCESS]
-
-
-def test_share_mode_outlasts_a_short_disconnection(start_cluster, connect_leasing):
-    cluster = start_cluster(1)
-    client, other = connect_leasing(cluster), connect_leasing(cluster)
-    handle = client.open_durable("file", share="r")
-    client.close()
-    other.send_open("file")
-    time.sleep(1)
-    status = connect_leasing(cluster).reconnect_handle("file", handle).status
-    with expect_failure():
-        assert status == Status.SUCCESS

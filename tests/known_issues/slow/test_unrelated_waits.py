@@ -5,8 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from administration.helpers import open_file
 from expected_failure import expect_failure, known_issue
+from known_issues.slow.responses import is_answered
 from local_cluster import LOCK_RELEASE_TIMEOUT, wait_until
-from smb.raw_client import Command, encode_close
+from smb.raw_client import EMPTY_BODY, Command, Status, encode_close, encode_write
 from smb.test_leases import RENAME, encode_rename, send_set_info
 from test_many_blocked_files import blocked_node  # noqa: F401
 from test_replaced_masters import start_sole_survivor
@@ -69,3 +70,21 @@ def test_close_behind_a_waiting_rename_ends_its_lease(start_cluster, connect_lea
         clients[0].receive_final_response()
     with expect_failure():
         assert time.monotonic() - start_time < 15
+
+
+def test_tree_disconnect_does_not_wait_for_another_share(
+        start_cluster, mount_slow_storage, connect_leasing):
+    cluster, storage = start_cluster(1), mount_slow_storage()
+    cluster.run_cli("share", "add", "archive", storage.mount_point, "--write=*")
+    client = connect_leasing(cluster)
+    client.open_file("file")
+    tree_id = client.tree_id
+    assert client.connect_tree("archive") == Status.SUCCESS
+    file_id = client.open_file("blocked")
+    with storage.add_rule("write", path="blocked", block=True) as rule:
+        client.send_request(Command.WRITE, encode_write(file_id, 0, b"x"))
+        rule.wait_until_blocked()
+        client.tree_id = tree_id
+        client.send_request(Command.TREE_DISCONNECT, EMPTY_BODY)
+        with expect_failure():
+            assert is_answered(client, client.receive_final_response)

@@ -18,6 +18,7 @@ pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 BASIC_CLASS, READ_ONLY_ATTRIBUTE, UNBROKEN_STATE, VERSION_FLAG = 4, 0x1, 0xFE, 0x2000000
 MAX_HANDLE_COUNT = 1024
+ANNOUNCEMENT_PERIOD = 5  # Seconds after a tree connect in which its client's guards are enforced.
 
 
 class EpochLinuxClient(CachingLinuxClient):
@@ -95,7 +96,9 @@ def test_lock_awaits_its_client_after_a_crash(fresh_cluster, connect_smb, connec
     old_client = connect_smb(fresh_cluster, 0, CachingLinuxClient)
     other = connect_leasing(fresh_cluster, 1)
     handle = old_client.open_persistent("file", caching)
-    if not is_cached:
+    if is_cached:
+        time.sleep(ANNOUNCEMENT_PERIOD)
+    else:
         assert old_client.lock_range(handle.file_id) == Status.SUCCESS
         other_id = other.open_file("file")
     fresh_cluster.kill_node(0)

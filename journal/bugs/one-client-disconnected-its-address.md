@@ -8,7 +8,7 @@ storage, and repeated wrong passwords. The restart exited with 0.
 **Cause.** An address moved all or nothing, and after 10 s or one refusal, the node disconnected everybody.
 
 **Fix.** A version's tree names its live root, so the destination can open it. A `TREE_CONNECT` is repeated there. From
-the second attempt on, a connection whose first logon takes 0.3 s is reset. For what remains, see [the
+a drain's fourth attempt on, a connection whose first logon takes 0.3 s is reset. For what remains, see [the
 rules](../maintenance-without-disconnections.md).
 
 **Test.** tests/integration/smb/test_unmovable_clients.py, and `StopDisconnectsOnlyTheBlockedConnection` and

@@ -302,8 +302,11 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
       handle->is_discarded |= status == Status::kAccessDenied;
     }
     // See HandleCloser::CloseOrphanedHandles.
-    if (status == Status::kSuccess && file.is_delete_on_close && file.has_set_delete_pending)
-      std::ignore = co_await files_.SetDeletePending(*handle->handle, false);
+    if (status == Status::kSuccess && handle->durability.has_provisional_deletion()) {
+      handle->durability.set_has_provisional_deletion(false);
+      if (file.has_set_delete_pending)
+        std::ignore = co_await files_.SetDeletePending(*handle->handle, false);
+    }
     if (status == Status::kSuccess && !handle->is_discarded)
       info = co_await files_.QueryInfo(*handle->handle);
     if (!info) status = Status::kObjectNameNotFound;

@@ -236,6 +236,7 @@ Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids
     // Its client may give it up and save that name again. The reconnection undoes this.
     if (files::Handle& open = *handle->handle;
         open.is_delete_on_close && !files_.GetHandleInfo(open).is_delete_pending) {
+      handle->durability.set_has_provisional_deletion(true);
       std::ignore = co_await files_.SetDeletePending(open, true).WithInterruption(&interruption);
     }
     if (mode == CloseMode::kDurable) {

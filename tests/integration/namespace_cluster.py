@@ -102,6 +102,12 @@ class NamespaceCluster(LocalCluster):
             f"-n {self._namespace}-{node_id} -json address show dev {self._public_interface}"))
         return [address["local"] for address in link["addr_info"]]
 
+    def list_permanent_routes(self, node_id):
+        """Returns the destination and metric of each route in the cluster's address family."""
+        family = "-6" if ":" in self._subnet else "-4"
+        routes = json.loads(run_ip(f"-n {self._namespace}-{node_id} {family} -json route show"))
+        return {(route["dst"], route.get("metric")) for route in routes if "expires" not in route}
+
     def _reports_all_nodes_active(self, node_id):
         result = self.run_cli("--node", node_id, "--timeout", 1, "status", "--json", check=False)
         return result.stdout and all(

@@ -15,6 +15,9 @@
 namespace godwit::platform {
 namespace {
 
+// It identifies the routes of AddSubnetRoute. No routing daemon has registered this number.
+constexpr std::uint8_t kSubnetRouteProtocol = 71;
+
 struct alignas(nlmsghdr) MessageBuffer : std::array<char, 1024> {};
 
 // These functions return an errno code, or zero.
@@ -68,7 +71,7 @@ int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32
   header->rtm_family = address.address.IsIpv6() ? AF_INET6 : AF_INET;
   header->rtm_dst_len = address.prefix_length;
   header->rtm_table = RT_TABLE_MAIN;
-  header->rtm_protocol = RTPROT_STATIC;
+  header->rtm_protocol = lifetime ? RTPROT_STATIC : kSubnetRouteProtocol;
   header->rtm_scope = RT_SCOPE_LINK;
   header->rtm_type = RTN_UNICAST;
   const auto bytes = address.address.GetAddressBytes();
@@ -124,6 +127,12 @@ Result<void, std::string> RemoveSubnetRoute(const InterfaceAddress& address, std
   if (error != 0 && error != ESRCH)
     return Fail(DescribeError("remove the route to", address, error));
   return {};
+}
+
+void RemoveAllSubnetRoutes(const InterfaceAddress& address) {
+  constexpr std::uint32_t kAnyMetric = 0;
+  while (ChangeRoute(RTM_DELROUTE, address, kAnyMetric) == 0) {
+  }
 }
 
 }  // namespace godwit::platform

@@ -27,5 +27,7 @@ Result<void, std::string> RemoveInterfaceAddress(const InterfaceAddress& address
 // A direct route to the subnet of `address`. The removal succeeds if it is absent.
 Result<void, std::string> AddSubnetRoute(const InterfaceAddress& address, std::uint32_t metric);
 Result<void, std::string> RemoveSubnetRoute(const InterfaceAddress& address, std::uint32_t metric);
+// Removes those that any process has added with AddSubnetRoute, and ignores errors.
+void RemoveAllSubnetRoutes(const InterfaceAddress& address);
 
 }  // namespace godwit::platform

@@ -113,8 +113,10 @@ Task<Result<void, std::string>> InterfaceBackend::HoldAddress(const std::string&
 
 // After a failure, which HoldAddress would report too, the address's lifetime removes it.
 void InterfaceBackend::RemoveAllAddresses() {
-  for (const auto& [address, configured] : addresses_)
+  for (const auto& [address, configured] : addresses_) {
     std::ignore = RemoveInterfaceAddress(configured);
+    RemoveAllSubnetRoutes(configured);  // Those of an interrupted move.
+  }
 }
 
 // HoldAddress reports a lasting failure.

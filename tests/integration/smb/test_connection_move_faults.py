@@ -11,11 +11,12 @@ import pytest
 
 import local_cluster
 from fault.runner.injector import create_control
-from local_cluster import get_program_path, is_process_stopped, wait_until
+from local_cluster import get_program_path, is_process_stopped, run_cluster, wait_until
+from namespace_cluster import NamespaceCluster
 from smb.channel_client import ChannelClient
 from smb.raw_client import UNLOCK, Status
 from smb.samba_programs import get_credentials
-from smb.test_connection_moves import MovingAddress, find_holder, queue_lock
+from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder, queue_lock
 from smb.test_durable_handles import PATHS, check_restored, open_and_lock
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
@@ -109,3 +110,19 @@ def test_session_outlives_a_frozen_channel(control, start_cluster, connect_smb, 
     assert find_holder(cluster, address) == 0
     assert first.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
     wait_until(lambda: first.lock_range(file_id) == Status.SUCCESS)
+
+
+@pytest.mark.parametrize("family", SUBNETS)
+def test_start_removes_the_route_of_an_interrupted_move(control, tmp_path, connect_smb, family):
+    if not NamespaceCluster.is_supported():
+        pytest.skip("network namespaces are not available")
+    with run_cluster(tmp_path, NamespaceCluster, SUBNETS[family], node_count=2) as cluster:
+        MovingAddress(cluster)
+        connect_smb(cluster, 1)
+        permanent_routes = cluster.list_permanent_routes(0)
+        control.signal_at_event(signal.SIGKILL, "handover.connections_restored")
+        cluster.run_cli("--node", 0, "--timeout", 1, "node", "drain", 1, check=False)
+        wait_until(lambda: control.event_signal == 0)
+        assert cluster.list_permanent_routes(0) > permanent_routes
+        cluster.start_node(0)
+        wait_until(lambda: cluster.list_permanent_routes(0) == permanent_routes)

@@ -143,6 +143,17 @@ def test_handle_that_deletes_on_close_refuses_a_save_until_its_reconnection(
     assert not (fresh_cluster.share_directory / "file").exists()
 
 
+def test_reconnection_keeps_the_deletion_that_its_client_has_requested(
+        fresh_cluster, connect_leasing, vacate_node):
+    old_client = connect_leasing(fresh_cluster, 1)
+    handle = old_client.open_durable("file", "RH", "rwd", options=0x1000)
+    assert old_client.set_info(handle.file_id, DISPOSITION_CLASS, b"\1") == Status.SUCCESS
+    vacate_node(fresh_cluster)
+    client = connect_leasing(fresh_cluster, 2)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+    assert client.try_open("file") == Status.DELETE_PENDING
+
+
 def test_durable_handle_survives_the_drains_unanswered_break(
         fresh_cluster, connect_leasing, vacate_node):
     old_client = connect_leasing(fresh_cluster, 1)

@@ -16,7 +16,7 @@ import pytest
 from local_cluster import get_program_path, run_cluster, wait_until
 from namespace_cluster import NamespaceCluster, run_ip
 from slow_storage import SlowStorage
-from smb.raw_client import Command, RawClient, Status, encode_read, encode_text
+from smb.raw_client import Command, RawClient, Status, answer_challenge, encode_read, encode_text
 from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder
 from smb.test_previous_versions import LABELS, open_version, read_data
 
@@ -88,6 +88,25 @@ def test_throttled_logons_do_not_keep_their_address(fresh_cluster, connect_smb):
             fresh_cluster.terminate_node(1)
         finally:
             is_finished.set()
+
+
+def test_drain_waits_for_a_slow_logon(fresh_cluster, connect_smb, connect_socket):
+    fresh_cluster.run_cli("user", "add", "ada", input="password")
+    MovingAddress(fresh_cluster)
+    connect_smb(fresh_cluster, 1)  # An address without a session is released at once.
+    client, *others = (connect_socket(fresh_cluster, 1) for _ in range(13))
+    # The throttle delays the attempt after these by up to 3 s.
+    for other in others:
+        assert other.negotiate_dialect().status == Status.SUCCESS
+        token, _ = answer_challenge(other.request_challenge(), "ada", "wrong")
+        other.send_request(Command.SESSION_SETUP,
+                           struct.pack("<H10xHH8x", 25, 88, len(token)) + token)
+    assert others[0].receive_response().status == Status.LOGON_FAILURE
+    with ThreadPoolExecutor(1) as executor:
+        drain = executor.submit(fresh_cluster.run_cli, "--node", 0, "node", "drain", 1)
+        assert client.log_on("ada", "password") == Status.SUCCESS
+    drain.result()
+    assert client.connect_tree("IPC$") == Status.SUCCESS
 
 
 def test_full_destination_refuses_the_connections(start_cluster, connect_smb):

@@ -84,6 +84,9 @@ Task<> AddressMover::MoveAddress(std::string address, bool is_serving, bool has_
   using enum ConnectionOutcome;
   const int busy_count = StartAttempts(address).busy_count;
   const int doubling_count = is_serving ? 0 : std::min(busy_count, kMaxMoveDoublingCount);
+  // A slow logon, as at a domain controller, gets the earlier attempts to end by itself.
+  const bool can_reset_logons =
+      doubling_count == kMaxMoveDoublingCount || StartAttempts(address).is_repetition;
   const NodeId destination =
       SelectDestination(address, is_serving).value_or(destinations_.at(address));
   const Duration earlier_sync_duration = source_.GetSyncDuration();
@@ -92,7 +95,7 @@ Task<> AddressMover::MoveAddress(std::string address, bool is_serving, bool has_
   ConnectionResult result = co_await source_.MoveConnections(
       connections, destination,
       {.timeout = kFirstFreezeTimeout * (1 << doubling_count),
-       .can_reset_logons = busy_count > 0,
+       .can_reset_logons = can_reset_logons,
        .is_urgent = has_deadline && busy_count >= kMaxMoveDoublingCount});
   exported_address_.reset();
   holder_.RequestPoll();

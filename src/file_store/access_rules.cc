@@ -133,6 +133,19 @@ std::uint16_t GetRetainedControl(const FilePermissions& file) {
          (file.is_stored ? 0 : SecurityDescriptor::kDaclDefaulted);
 }
 
+// Returns true if `current` is the result of a save, and `updated` chooses no other grants.
+bool KeepsSavedGrants(const SecurityDescriptor& current, const SecurityDescriptor& updated) {
+  const auto list_grants = [](const SecurityDescriptor& descriptor) {
+    access::Acl grants = access::GetEffectiveDacl(descriptor);
+    std::erase_if(grants, [](const Ace& entry) { return entry.type != access::AceType::kAllow; });
+    return grants;
+  };
+  return current.HasControl(SecurityDescriptor::kDaclProtected |
+                            SecurityDescriptor::kDaclDefaulted) &&
+         updated.HasControl(SecurityDescriptor::kDaclProtected) &&
+         list_grants(current) == list_grants(updated);
+}
+
 // Returns a DACL that allows everything except what the kernel refuses of the accesses to data, and
 // of the changes that would lift the limit.
 access::Acl DerivePosixLimit(const access::PosixPermissions& posix) {
@@ -458,7 +471,8 @@ Result<FilePermissions> PlanPermissionUpdate(const Tree& tree, const FilePermiss
   auto descriptor = ApplyUpdate(*tree.token, *previous, update);
   if (!descriptor) return Fail(descriptor.error());
   if (*descriptor == *previous && !current.is_stored) return current;
-  if (!HasAny(update.parts, access::DescriptorParts::kDacl)) {
+  if (!HasAny(update.parts, access::DescriptorParts::kDacl) ||
+      KeepsSavedGrants(*current.descriptor, *descriptor)) {
     descriptor->control |= GetRetainedControl(current);
   } else if (descriptor->HasControl(SecurityDescriptor::kDaclProtected) ||
              update.values.HasControl(SecurityDescriptor::kDaclLimitsDescendants) ||

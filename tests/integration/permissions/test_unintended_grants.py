@@ -9,7 +9,7 @@ import godwit
 from local_cluster import run_program
 from permissions.share_site import GID, PASSWORD, UIDS, get_sid
 from permissions.windows_client import (DACL_PART, DIRECTORY, FULL, HIGH_LEVEL, LABEL, LABEL_PART,
-                                        READ, WRITE_DAC, WRITE_OWNER, CREATE, ALLOW,
+                                        READ, WRITE_DAC, WRITE_OWNER, CREATE, ALLOW, DENY,
                                         encode_descriptor)
 from smb.raw_client import Status
 from smb.samba_programs import get_credentials
@@ -118,6 +118,24 @@ def test_inherited_posix_entry_of_a_user_does_not_pass_a_closed_directory(root_s
     site.set_acl(path, "--owner", "hanna")
     site.set_acl(path, "--inherit")
     assert site.list_readers(path) == ["hanna"]
+
+
+def test_denial_keeps_a_saved_file_behind_its_closed_directory(root_site, connect_user):
+    site, hanna = root_site, connect_user(root_site, "hanna")
+    create_private_directory(site, "allow:Everyone:modify")
+    site.create_file("hanna", "plans/bridge")
+    site.set_acl("plans/bridge", *PRIVATE, "allow:erik:read")
+    site.sessions["hanna"].rename(site.share, "plans/bridge", "plans/old")
+    site.create_file("hanna", "plans/bridge")
+    site.set_acl("plans", *PRIVATE)
+    assert site.list_readers("plans/bridge") == ["hanna"]
+    file_id = hanna.open_handle("plans/bridge", READ | WRITE_DAC)
+    descriptor = hanna.query_descriptor(file_id, DACL_PART)
+    descriptor["dacl"].insert(0, (DENY, 0, READ, get_sid("lena")))
+    assert hanna.set_descriptor(file_id, DACL_PART, **descriptor) == Status.SUCCESS
+    assert site.list_readers("plans/bridge") == ["hanna"]
+    site.set_acl("plans/bridge", *PRIVATE, "allow:erik:modify")
+    assert site.list_readers("plans/bridge") == ["hanna", "erik"]
 
 
 @pytest.mark.parametrize("content", ["", "private"])

@@ -23,11 +23,13 @@ only the user and the share, and the removing node creates whatever directory is
 before its acknowledgement, so that the usual failures reach the client. A cancelled deletion leaves empty directories.
 
 A node of 0.4.0 would unlink the name. Until the upgrade is finalized, the request therefore adds the hard link as
-well, and its cancellation removes that.
+well. A cancellation keeps that link, because a node of 0.4.0 can complete another handle's deletion with it.
+
+A delete-pending file that is replaced loses its intent with its name, so the replacement links it into the bin.
 
 A rename needs no space once the user has the day's directory: without room for the copies, the file goes directly into
 that. Without room for that directory the deletion fails, since nobody can tell which file the user would give up.
-Truncation and deletions in the bin still free space.
+Truncation and deletions in the bin still free space. A file that the bin of its project cannot take goes into that of the share.
 
 On uncached FUSE storage, a native deletion two directories deep makes 60 calls, of which 2.4 are syncs (means of 50). With the
 hard link it made 44 and 4, and without a bin it makes 8 and 1.

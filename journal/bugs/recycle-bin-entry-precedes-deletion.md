@@ -11,7 +11,7 @@
 **Fix.** The removal of the name is a rename into the bin; see [the design](../recycle-bin.md). A deletion that cannot do that fails. An entry
 with another link cannot be written, which also covers those that 0.4.0 has left.
 
-**Cost.** On a full volume, a user without the day's directory cannot delete until somebody frees a few blocks. A replaced file that was delete-pending is
-kept only if a node that has it open survives.
+**Cost.** On a full volume, a user without the day's directory cannot delete until somebody frees a few blocks. Until the upgrade is finalized, a cancelled
+deletion still leaves its link.
 
 **Test.** `tests/integration/permissions/test_recycle_bin_entries.py` and `tests/storage/test_recycle_failures.py`.

@@ -91,6 +91,20 @@ SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const T
   }
 }
 
+SystemResult<> CopyHiddenLink(FileSystem& file_system, std::string_view path,
+                              const EntryName& target, FileIdentity file) {
+  const auto directory =
+      OpenShareRoot(file_system, path).and_then([&](const ScopedDescriptor& root) {
+        return OpenHiddenDirectory(file_system, *root);
+      });
+  if (!directory)
+    return IsRemovalError(directory.error()) ? SystemResult<>() : Fail(directory.error());
+  const EntryName source{**directory, std::string(GetLastName(path))};
+  return RefersToFile(file_system, source, file).and_then([&](bool exists) {
+    return exists ? LinkEntry(file_system, source, target, file) : SystemResult<>();
+  });
+}
+
 SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file) {
   const auto root = OpenShareRoot(file_system, path);
   if (!root) return Fail(root.error());

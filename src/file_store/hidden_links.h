@@ -26,7 +26,9 @@ SystemResult<ScopedDescriptor> CreateHiddenLink(FileSystem& file_system, const T
                                                 const EntryName& source, FileIdentity file,
                                                 std::string_view path);
 
-// Succeeds if the link is absent.
+// These succeed if the hidden link is absent. The first links its file at `target` too.
+SystemResult<> CopyHiddenLink(FileSystem& file_system, std::string_view path,
+                              const EntryName& target, FileIdentity file);
 SystemResult<> RemoveHiddenLink(FileSystem& file_system, std::string_view path, FileIdentity file);
 
 // Returns true if all links of `file` are hidden ones of the shares at `root_paths`.

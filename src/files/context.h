@@ -263,12 +263,11 @@ struct Context {
       {environment, options.cluster_directory, poll, intent_log, gate, replayer, link_names}};
   NamingJobRunner naming_jobs{{storage, locks, intent_log, closer, resolver, lost_writes,
                                descriptors, tunnels, removed_entries, moves, name_recovery}};
-  LinkRenamer renamer{{environment,      transactions,  retries,        pinner,
-                       directory_locks,  budget,        closer,         handles,
-                       volumes,          lost_writes,   descriptors,    modifications,
-                       directory_syncer, syncer,        attribute_jobs, attributes,
-                       stream_deleter,   deleter,       handle_closer,  naming_jobs,
-                       sweeper,          name_recovery, tunnels,        intent_log}};
+  LinkRenamer renamer{{environment, transactions,   retries,          pinner,  directory_locks,
+                       budget,      closer,         handles,          volumes, lost_writes,
+                       descriptors, modifications,  directory_syncer, syncer,  attribute_jobs,
+                       attributes,  stream_deleter, deleter,          remover, handle_closer,
+                       naming_jobs, sweeper,        name_recovery,    tunnels, intent_log}};
   DfsLinks dfs_links{{transactions, retries, pinner, directory_syncer}};
   TaskScope orphan_removals;
 };

@@ -50,6 +50,16 @@ def check_restoration(cluster, session, guest):
     cluster.run_cli("share", "set", "data", "--recycle-days", 0)
 
 
+def check_deletion_in_a_full_quota(cluster, session, guest):
+    session.mkdir("data", "full")
+    write_file(session, "full/deck")
+    cluster.run_cli("quota", "set", "data/full", "512K")
+    cluster.run_cli("share", "set", "data", "--recycle-days", 1)
+    session.delete("data", "full/deck")
+    assert len(guest.run(f"find {SHARE_PATH} -path '*#recycle/*/deck'").split()) == 1
+    cluster.run_cli("share", "set", "data", "--recycle-days", 0)
+
+
 def check_removal(cluster):
     cluster.run_cli("quota", "set", "data/bridge", "none")
     assert list_quotas(cluster) == {"data/": (1, 100)}
@@ -89,3 +99,4 @@ def test_nested_quotas(start_guests, start_guest_cluster, connect, type_name):
     check_removal(cluster)
     check_interrupted_assignment(cluster, guest)
     check_nested_share(cluster, session)
+    check_deletion_in_a_full_quota(cluster, session, guest)

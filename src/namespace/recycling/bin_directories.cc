@@ -164,13 +164,20 @@ Task<Result<Location>> BinDirectories::PrepareCopy(const Tree& tree, const std::
     co_return copy;
   }
   const FileIdentity identity = GetIdentity(*original.metadata);
+  const std::string copy_path = copy->path;
   const auto update_copy = [&](FileSystem& file_system, Descriptor directory) -> SystemResult<> {
     const auto is_copy = IsCopyOf(file_system, {directory, ""}, identity);
     if (is_copy != true) return Fail(is_copy ? errc::file_exists : is_copy.error());
-    return SetOriginal(file_system, directory, identity).and_then([&] {
-      return state >= kPermissions ? CopyOriginal(file_system, original, directory)
-                                   : PrepareBinDirectory(file_system, directory, bin_path);
-    });
+    const auto copy_original = [&] { return CopyOriginal(file_system, original, directory); };
+    if (const auto stored = SetOriginal(file_system, directory, identity); !stored) return stored;
+    if (state >= kPermissions) {
+      const SystemResult<> copied = copy_original();
+      if (copied != Fail(errc::no_space_on_device)) return copied;
+      // The original's attributes can need the space of the stored file ID. The copy is then
+      // private until the original is removed.
+      if (state == kComplete) return ClearOriginal(file_system, copy_path).and_then(copy_original);
+    }
+    return PrepareBinDirectory(file_system, directory, bin_path);
   };
   co_return co_await UpdateDirectory(tree, *std::move(copy), update_copy);
 }

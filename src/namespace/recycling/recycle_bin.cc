@@ -5,7 +5,6 @@
 #include "file_store/quota_jobs.h"
 #include "file_store/recycle_bin_index.h"
 #include "files/file_service.h"
-#include "files/handles/link_locator.h"
 #include "namespace/resolution/path_pinner.h"
 #include "volumes/mount_session.h"
 
@@ -53,6 +52,7 @@ struct RecycleBin::Request {
 };
 
 // Release 0.4.0 unlinks a deleted name, and any node can be the one that completes the deletion.
+// A cancellation keeps the link, because another handle's deletion can rely on it.
 bool RecycleBin::NeedsLink(const Handle& handle) const {
   return services_.poll.GetView().cluster_version < cluster_log::kRelease05Version &&
          !handle.is_directory && !handle.is_special_file;
@@ -196,6 +196,12 @@ Task<Status> RecycleBin::SelectBin(const Request& request) {
   while (true) {
     const Status status = co_await UseBin(
         request, *directory_path, request.target.is_inner_volume() || *directory_path != top_path);
+    // The quota is full, or the file has a link in another one. Unlike CephFS, a project lets a
+    // file leave.
+    if ((status == Status::kDiskFull || status == Status::kNotSameDevice) &&
+        *directory_path != top_path && !HidesQuotas(tree) && !IsCephfs(tree.root->mount.info)) {
+      co_return co_await UseBin(request, top_path, request.target.is_inner_volume());
+    }
     const std::size_t end = path.find('/', directory_path->size() + 1);
     if (status != Status::kNotSameDevice || !HidesQuotas(tree) || !is_reachable ||
         end == std::string::npos) {
@@ -245,32 +251,6 @@ Task<Status> RecycleBin::PrepareDeletion(Handle& handle, const Tree& caller,
   };
   co_return co_await RunRequest(
       {MakeRecyclingTree(*handle.tree), *target, source, caller.token.get(), add_link});
-}
-
-Task<> RecycleBin::CancelDeletion(Handle& handle, const proto::RecycleTarget& target) {
-  if (!NeedsLink(handle)) co_return;
-  const auto source = co_await services_.transactions.locator.ReadLink(handle, /*uses_cache=*/true);
-  if (!source) co_return;
-  // An open of that link could conflict with the handle's share mode.
-  const auto remove_link = [&](Destination& destination) -> Task<Status> {
-    Location& link = destination.location;
-    if (!link.metadata) co_return Status::kSuccess;
-    NameTransaction transaction(services_.transactions, *destination.tree,
-                                {.source = &link, .handle = &handle});
-    Status status = co_await transaction.Acquire();
-    if (status == Status::kSuccess) status = co_await transaction.Prepare();
-    const locking::LinkState* state = services_.transactions.locks.FindLinkState(*handle.claim);
-    if (status != Status::kSuccess || (state != nullptr && state->is_delete_pending))
-      co_return status;
-    const auto run_job = [&](FileSystem& file_system) {
-      return RemoveEntry(file_system, GetEntryName(link), handle.identity, /*is_directory=*/false)
-          .map([](bool) {});
-    };
-    const NameChange change{.old_path = link.path};
-    co_return co_await transaction.Apply(
-        services_.transactions.storage.Run(GetJobKey(handle), run_job), {&change, 1});
-  };
-  std::ignore = co_await UseDestination(*handle.tree, target, *source, remove_link);
 }
 
 Task<Status> RecycleBin::RepairDirectory(const Handle& bin, std::string_view path) {

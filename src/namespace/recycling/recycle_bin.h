@@ -46,8 +46,6 @@ class RecycleBin {
   // Precedes the acknowledgement of a deletion of the handle's link at `source`, which must not
   // proceed if this fails. It creates the destination's directories.
   Task<Status> PrepareDeletion(Handle& handle, const Tree& caller, const Location& source);
-  // Follows the cancellation of a deletion for `target`.
-  Task<> CancelDeletion(Handle& handle, const proto::RecycleTarget& target);
 
   // Returns true if `path` is a bin or a part of one, so that its deletion is final.
   Task<Result<bool>> IsInBin(const Tree& tree, const std::string& path);

@@ -322,13 +322,10 @@ Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pendin
   const HandleTable::Call call(services_.handles, handle);
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   handle.has_set_delete_pending = false;
-  const auto recycle = FindRecycleTarget(services_.locks.FindLinkState(*handle.claim));
   // A withdrawable update would wait for the fence of a silent node that has the file open.
   const Status status = co_await UpdateDeletion(handle, {.is_delete_pending = false});
   if (status == Status::kWithdrawn) handle.has_set_delete_pending = had_set_delete_pending;
   if (status != Status::kSuccess || handle.is_directory || handle.is_special_file) co_return status;
-  if (recycle && !handle.is_delete_on_close)
-    co_await services_.recycle_bin.CancelDeletion(handle, *recycle);
   co_return co_await SyncUndeletedFile(handle);
 }
 

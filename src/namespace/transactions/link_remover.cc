@@ -145,25 +145,18 @@ Task<Result<bool>> LinkRemover::RecycleEntry(Removal& removal, Location& locatio
   co_return co_await UnlinkEntry(removal.handle, location);
 }
 
-// Keeps a file that another one has replaced while it was delete-pending.
-Task<Status> LinkRemover::RecycleHiddenLink(const Removal& removal,
+// The hidden link stays for the file's handles.
+Task<Status> LinkRemover::RecycleHiddenLink(const Handle& handle,
+                                            const proto::RemovalTarget& removal_target,
                                             const std::string& hidden_path) {
-  const Handle& handle = removal.handle;
-  const auto move_link = [&](RecycleBin::Destination& destination) -> Task<Status> {
+  const auto add_link = [&](RecycleBin::Destination& destination) -> Task<Status> {
     Location& target = destination.location;
     NameTransaction transaction(services_.transactions, *handle.tree, {.target = &target});
     Status status = co_await transaction.Acquire();
     if (status == Status::kSuccess) status = co_await transaction.Prepare();
     if (status != Status::kSuccess) co_return status;
     const auto run_job = [&](FileSystem& file_system) {
-      return file_system.OpenRoot(std::string(GetParentPath(hidden_path)))
-          .and_then([&](Descriptor opened) {
-            const ScopedDescriptor directory(file_system, opened);
-            return MoveIntoBin(file_system, {opened, std::string(GetLastName(hidden_path))},
-                               GetEntryName(target), handle.identity,
-                               handle.tree->root->project_quotas);
-          })
-          .map([](bool) {});
+      return CopyHiddenLink(file_system, hidden_path, GetEntryName(target), handle.identity);
     };
     const NameChange change{.new_path = target.path};
     status = co_await transaction.Apply(
@@ -171,11 +164,30 @@ Task<Status> LinkRemover::RecycleHiddenLink(const Removal& removal,
     if (status != Status::kSuccess) co_return status;
     co_return ToStatus(co_await services_.directory_syncer.SyncNames(target.parent));
   };
-  const Location source{.path = removal.target.opened_path(),
-                        .metadata = FileMetadata{.inode = handle.identity.inode,
-                                                 .birth_time = handle.identity.birth_time}};
-  co_return co_await services_.recycle_bin.UseDestination(*handle.tree, removal.target.recycle(),
-                                                          source, move_link);
+  Location source{.path = removal_target.opened_path(),
+                  .metadata = FileMetadata{.inode = handle.identity.inode,
+                                           .birth_time = handle.identity.birth_time}};
+  // A file without a name does not keep its directory from being renamed or removed.
+  const TreePointer tree = MakeRecyclingTree(*handle.tree);
+  const std::string parent_path(GetParentPath(source.path));
+  if (!IsBelow(parent_path, tree->root->path) ||
+      !co_await services_.transactions.resolver.FindDirectory(*tree, parent_path)) {
+    source.path = JoinPath(tree->root->path, GetLastName(source.path));
+  }
+  co_return co_await services_.recycle_bin.UseDestination(*tree, removal_target.recycle(), source,
+                                                          add_link);
+}
+
+Task<Status> LinkRemover::RecycleReplacedFile(const Handle& handle, locking::LinkState link) {
+  if (!FindRecycleTarget(&link) || !link.ListVisibleNames().empty()) co_return Status::kSuccess;
+  const proto::RemovalTarget target = DecodeRemovalTarget(link);
+  auto tree = co_await ConnectRemovalTree(GetFileKey(handle).file_system_id, target);
+  if (!tree) co_return tree.error();
+  Handle deleted;
+  SetRemovedFile(deleted, *std::move(tree), handle.identity.inode, target);
+  const Status status = co_await RecycleHiddenLink(deleted, target, link.FindHiddenName()->path);
+  if (IsTransientFailure(status)) co_return Status::kRetry;
+  co_return status == Status::kSuccess ? status : Status::kUnexpectedIoError;
 }
 
 Task<Result<Location>> LinkRemover::FindEntry(const Handle& handle,
@@ -287,10 +299,8 @@ Task<Status> LinkRemover::RemoveNames(const Handle& handle, const locking::LinkS
   Removal removal{deleted, target, GetCandidatePaths(handle, &link)};
   std::vector<std::string>& paths = removal.paths;
   if (link.FindHiddenName() != nullptr) {
-    if (target.has_recycle() && paths.size() == 1 &&
-        co_await RecycleHiddenLink(removal, paths.back()) != Status::kSuccess) {
-      co_return Status::kUnexpectedIoError;
-    }
+    const Status status = co_await RecycleReplacedFile(handle, link);
+    if (status != Status::kSuccess) co_return status;
     const SystemResult<> removed = co_await services_.transactions.storage.Run(
         GetJobKey(handle), [&](FileSystem& file_system) {
           return RemoveHiddenLink(file_system, paths.back(), handle.identity);

@@ -44,6 +44,10 @@ class LinkRemover {
   // Repeats that for as long as it returns kRetry.
   Task<Status> RemoveOrphanedLink(records::RecordKey key, const locking::LinkState& link);
 
+  // Links the file into the recycle bin of its deletion, if `link` is delete-pending and has only a
+  // hidden name. Returns kRetry if the storage fails.
+  Task<Status> RecycleReplacedFile(const Handle& handle, locking::LinkState link);
+
   // Delays the renames of the directories above a delete-pending `link` that has no handle.
   records::ScopedLock PinOrphanedLink(const locking::LinkState& link);
 
@@ -59,7 +63,8 @@ class LinkRemover {
   Task<Result<bool>> UnlinkEntry(const Handle& handle, Location& location,
                                  RecycleBin::Destination* destination = nullptr);
   Task<Result<bool>> RecycleEntry(Removal& removal, Location& location);
-  Task<Status> RecycleHiddenLink(const Removal& removal, const std::string& hidden_path);
+  Task<Status> RecycleHiddenLink(const Handle& handle, const proto::RemovalTarget& removal_target,
+                                 const std::string& hidden_path);
   Task<Result<Location>> FindEntry(const Handle& handle, std::vector<std::string> paths);
   Task<Status> RemoveLink(Removal& removal, std::optional<Directory>& parent);
   Task<Status> RemoveLinkDurably(Removal& removal);

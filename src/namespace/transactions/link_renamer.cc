@@ -20,6 +20,7 @@
 #include "namespace/transactions/hidden_link_sweeper.h"
 #include "namespace/transactions/link_deleter.h"
 #include "namespace/transactions/link_names.h"
+#include "namespace/transactions/link_remover.h"
 #include "namespace/transactions/naming_job_runner.h"
 #include "namespace/transactions/naming_rules.h"
 #include "namespace/transactions/tunnel_cache.h"
@@ -60,7 +61,10 @@ class LinkRenamer::Attempt {
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
     if (status == Status::kSuccess) status = co_await SyncNames();
     use_lock_ = {};
-    if (target_handle_ != nullptr) co_await CloseTarget();
+    if (target_handle_ != nullptr) {
+      co_await RecycleTarget();
+      co_await CloseTarget();
+    }
     if (status == Status::kSuccess && handle_.call_count == 1 &&
         !(handle_.cached_descriptor && handle_.cached_descriptor->IsDirty())) {
       handle_.has_unflushed_changes = false;
@@ -284,6 +288,15 @@ class LinkRenamer::Attempt {
     if (status != Status::kSuccess) co_return status;
     co_await SetNames(claim, *hidden_name_);
     co_return status;
+  }
+
+  // A deleted file loses its intent with its name, so it must not depend on the survival of its
+  // handles. After a failure, their last close tries again.
+  Task<> RecycleTarget() {
+    const locking::LinkState* link =
+        services_.transactions.locks.FindLinkState(*target_handle_->claim);
+    if (link != nullptr)
+      std::ignore = co_await services_.remover.RecycleReplacedFile(*target_handle_, *link);
   }
 
   // Its status concerns only the file that has been replaced, or a deletion by another client.

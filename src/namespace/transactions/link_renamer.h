@@ -19,6 +19,7 @@ class HandleSyncer;
 class HandleTable;
 class HiddenLinkSweeper;
 class LinkDeleter;
+class LinkRemover;
 class LostWrites;
 class ModificationClaims;
 class NameRecovery;
@@ -51,6 +52,7 @@ class LinkRenamer {
     FileAttributes& attributes;
     StreamDeleter& stream_deleter;
     LinkDeleter& deleter;
+    LinkRemover& remover;
     HandleCloser& handle_closer;
     NamingJobRunner& jobs;
     HiddenLinkSweeper& sweeper;

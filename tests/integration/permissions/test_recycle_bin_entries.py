@@ -1,5 +1,6 @@
 """A recycle bin has an entry exactly for each completed deletion."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -10,7 +11,7 @@ import pytest
 import godwit
 from local_cluster import wait_until
 from loop_volume import LoopVolume
-from permissions.share_site import GID, PASSWORD, UIDS
+from permissions.share_site import GID, PASSWORD, UIDS, Site
 from permissions.test_recycle_bin import (DELETE_ON_CLOSE, DISPOSITION_CLASS, enable_bin,
                                           get_user_path, list_kept_files, read_file)
 from permissions.windows_client import DELETE
@@ -110,6 +111,54 @@ def test_deleted_file_is_kept_if_it_is_replaced_before_its_close(root_site):
     assert [read_file(site, "hanna", path) for path in (kept_path, "plan")] == [b"old", b"new"]
 
 
+def test_replaced_file_is_kept_without_its_directory(root_site):
+    site = enable_bin(root_site)
+    session = site.sessions["hanna"]
+    session.mkdir(site.share, "cad")
+    site.create_file("hanna", "cad/plan", b"old")
+    site.create_file("hanna", "draft", b"new")
+    with session.open(site.share, "cad/plan", "d", share_mode="rwd", delete_on_close=True):
+        session.rename(site.share, "draft", "cad/plan", replace=True)
+        for path in ("cad/plan", "cad"):
+            session.delete(site.share, path)
+    assert {path: read_file(site, "hanna", kept_path) for path, kept_path
+            in list_kept_files(site, "hanna").items()} == {"plan": b"old", "cad/plan": b"new"}
+
+
+@pytest.mark.parametrize("uses_inner_share", [False, True])
+def test_replaced_file_is_kept_if_its_node_dies(restricted_root_cluster, exit_stack,
+                                                uses_inner_share):
+    cluster = restricted_root_cluster
+    site = enable_bin(Site(cluster, exit_stack, 0, GID))
+    session = site.sessions["hanna"]
+    session.mkdir(site.share, "cad")
+    site.create_file("hanna", "cad/plan", b"old")
+    site.create_file("hanna", "cad/draft", b"new")
+    share, prefix = site.share, "cad/"
+    if uses_inner_share:
+        share, prefix = add_share(site, exit_stack, "cad", 0), ""
+    with contextlib.suppress(godwit.SessionLost):
+        with session.open(site.share, "cad/plan", share_mode="rwd"):
+            session.delete(site.share, "cad/plan")
+            session.rename(share, f"{prefix}draft", f"{prefix}plan", replace=True)
+            cluster.kill_node(1)
+    wait_until(lambda: cluster.get_active_node_ids() == {0})
+    kept_path = list_kept_files(site, "hanna")["cad/plan"]
+    assert (site.directory / kept_path).read_bytes() == b"old"
+    assert (site.directory / "cad/plan").read_bytes() == b"new"
+
+
+def test_file_with_a_link_in_another_project_is_kept(root_site, exit_stack):
+    site = root_site
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    site.create_file("hanna", f"{path}/plan")
+    site.sessions["hanna"].link(site.share, f"{path}/plan", "volume/alias")
+    subprocess.run(["chattr", "-p", "8", site.directory / "volume/alias"], check=True)
+    enable_bin(site).sessions["hanna"].delete(site.share, f"{path}/plan")
+    assert len(list(site.directory.glob("volume/#recycle/*/*/project/plan"))) == 1
+
+
 @pytest.mark.parametrize("directory", ["#recycle/bridge", "nas/#recycle/budget-2020"])
 def test_directory_of_that_name_is_no_bin(root_site, directory):
     site = root_site
@@ -189,6 +238,26 @@ def test_file_below_a_large_posix_acl_is_kept(root_site, exit_stack, tmp_path):
     enable_bin(site).create_file("hanna", "volume/project/plan")
     site.sessions["hanna"].delete(site.share, "volume/project/plan")
     assert len(list(volume.mount_point.glob("#recycle/*/*/project/plan"))) == 1
+
+
+def test_directory_without_space_for_another_attribute_is_kept(root_site, exit_stack, tmp_path):
+    site = root_site
+    volume = exit_stack.enter_context(LoopVolume(tmp_path / "image", site.directory / "volume"))
+    remove_share_on_exit(site, exit_stack)
+    volume.mount_point.chmod(0o777)
+    directory = volume.mount_point / "project"
+    directory.mkdir(0o750)
+    os.chown(directory, UIDS["hanna"], GID)
+    enable_bin(site).create_file("hanna", "volume/project/plan")
+    with pytest.raises(OSError, match="No space"):
+        for index in range(1000):
+            os.setxattr(directory, f"user.key{index}", bytes(20))
+    keys, mode = sorted(os.listxattr(directory)), directory.stat().st_mode
+    for path in ("volume/project/plan", "volume/project"):
+        site.sessions["hanna"].delete(site.share, path)
+    [copy] = volume.mount_point.glob("#recycle/*/*/*")
+    assert (sorted(os.listxattr(copy)), copy.stat().st_mode) == (keys, mode)
+    assert os.listdir(copy) == ["plan"]
 
 
 def test_second_directory_of_a_path_gets_another_copy(root_site):

@@ -25,12 +25,18 @@ TEST_F(RecycleBinUpgradeTest, EntryPrecedesTheAcknowledgement) {
   EXPECT_EQ(ReadKeptFile(), "content");
 }
 
-TEST_F(RecycleBinUpgradeTest, CancellationRemovesTheEntry) {
-  OpenFile file = deleter.Open("plan", "d", /*share=*/"");
+TEST_F(RecycleBinUpgradeTest, CancellationKeepsTheEntryOfAnotherHandle) {
+  OpenFile closing_file =
+      deleter.Open("plan", {.access = AccessMask::kDelete, .is_delete_on_close = true});
+  OpenFile file = deleter.Open("plan", "d");
   EXPECT_EQ(file.SetDeletePending(), Status::kSuccess);
   EXPECT_EQ(file.SetDeletePending(false), Status::kSuccess);
-  EXPECT_EQ(ReadKeptFile(), std::nullopt);
+  EXPECT_EQ(ReadKeptFile(), "content");
   EXPECT_EQ(volume.ReadFile("/share/plan"), "content");
+  EXPECT_EQ(file.Close(), Status::kSuccess);
+  EXPECT_EQ(closing_file.Close(), Status::kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/plan"), std::nullopt);
+  EXPECT_EQ(ReadKeptFile(), "content");
 }
 
 }  // namespace

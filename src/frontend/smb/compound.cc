@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "base/check.h"
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/response_writer.h"
 #include "frontend/smb/wire/create_contexts.h"
@@ -183,7 +184,7 @@ class Compound final : public FrameGate::StartedFrame {
   bool Suspend() override {
     if (is_suspended_) return true;
     if (!HasCurrentRequest()) return false;
-    const Header& header = frame_.requests[index_].header;
+    const Header& header = GetCurrentRequest().header;
     if (header.GetCommand() == Command::kLock && chain_.session && chain_.session->core)
       return chain_.session->core->GetLocks().IsQueued(connection_.GetRequestId(header.message_id));
     is_interrupted_ = true;
@@ -403,11 +404,16 @@ class Compound final : public FrameGate::StartedFrame {
   // False during CloseUnreportedHandles.
   bool HasCurrentRequest() const { return index_ < frame_.requests.size(); }
 
+  const Request& GetCurrentRequest() const {
+    GODWIT_CHECK(HasCurrentRequest(), "index={} is beyond the frame's requests", index_);
+    return frame_.requests[index_];
+  }
+
   void HandleSlow() {
     if (!HasCurrentRequest()) return;
-    if (index_ + 1 == frame_.requests.size() && IsRename(frame_, frame_.requests[index_])) {
+    if (index_ + 1 == frame_.requests.size() && IsRename(frame_, GetCurrentRequest())) {
       interim_timer_.Start(kLastRenameTimeout, [this] { SendInterimResponses(index_); });
-    } else if (!IsBlockingLock(frame_, frame_.requests[index_])) {
+    } else if (!IsBlockingLock(frame_, GetCurrentRequest())) {
       SendInterimResponses(index_);
     } else {
       SendInterimResponses(index_ + 1);

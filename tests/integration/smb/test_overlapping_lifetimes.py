@@ -85,7 +85,6 @@ def test_oplock_on_the_inode_of_a_leased_directory(
 
 def test_slow_close_of_a_handle_that_a_lost_channel_did_not_report(
         start_slow_cluster, connect_smb, connect_socket, connect_leasing):
-    """Without the library's assertions, an access beyond the frame's requests can go unnoticed."""
     cluster, storage = start_slow_cluster(1, arguments=["--set", "smb.multichannel=true"])
     first, holder = connect_smb(cluster, 0, ChannelClient), connect_leasing(cluster)
     second = connect_socket(cluster, 0, ChannelClient)

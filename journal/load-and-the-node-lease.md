@@ -10,14 +10,16 @@ reads and writes on network storage, and each renewal adjusts it:
 
 | The renewal took | The window becomes |
 |---|---|
-| At most 50 ms more than the latest one without transfers | Twice the peak use, and at least 16 MiB after a few renewals |
+| At most 50 ms more than the latest one without transfers, or with the smallest window | Twice the peak use, and at least 16 MiB after a few renewals |
 | Longer | Half as large, but at least 2 MiB |
+
+A transfer that a whole renewal has overtaken no longer counts, so a blocked file cannot fill the window.
 
 | Option | Result |
 |---|---|
 | A fixed bound | It limits the throughput of a fast link with a long round trip, and one blocked file takes all of it |
 | Control by the transfers' own latency | A file that the storage withholds looks like congestion |
-| Control by the renewal's latency | Chosen. It measures what is to be protected. Blocked transfers delay others by a renewal per doubling |
+| Control by the renewal's latency | Chosen. It measures what is to be protected. Blocked transfers delay others by a few renewals |
 
 ## Descriptors
 
@@ -35,4 +37,4 @@ releases the lease file's lock last. `ExitMarker` shows the peers that the threa
 |---|---|
 | Fewer cached descriptors on FUSE | Every reopen costs calls, and any bound fails at some latency |
 | A helper process that shares the descriptor table, and closes it concurrently | A supervisor kills it too, and `execve` unshares the table |
-| A lock that the first close releases | Chosen. The remaining closes can still flush data, so it counts only within one mount namespace, where the next holder uses the same cache, and only after the lease's end |
+| A lock that the first close releases | Chosen. It counts only after the lease's end, and not if the process was killed between a write and its flush, because [a remaining close would apply that write](bugs/killed-node-flushes-after-its-proof.md) |

@@ -3,7 +3,8 @@
 A FUSE file system in which each open file has the caches that a host has on a network file system:
 it keeps written data until a close or sync, and its size until the attributes are read again.
 While the file NAME.stalled exists, a flush of NAME blocks, and so does an open while data is
-unflushed. As in libfuse 3, ten requests are served at a time.
+unflushed. While NAME.write.stalled exists, a write blocks after it has created NAME.write.started.
+As in libfuse 3, ten requests are served at a time.
 """
 
 import dataclasses
@@ -68,6 +69,9 @@ class CachingFileSystem(fusepy.Operations):
         return os.pread(descriptor, min(length, remaining_length), offset)
 
     def write(self, path, data, offset, descriptor):
+        if os.path.exists(f"{path}.write.stalled"):
+            os.close(os.open(f"{path}.write.started", os.O_CREAT))
+            wait_while_stalled(f"{path}.write")
         self._caches[descriptor].writes.append((data, offset))
         return len(data)
 

@@ -2,10 +2,11 @@
 
 import os
 import signal
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from local_cluster import wait_until
+from test_network_storage import mount_caching_file_system
 
 FILE_COUNT = 20
 
@@ -53,6 +54,70 @@ def test_locks_are_released_while_a_killed_node_closes_its_files(start_slow_clus
         close.wait_until_blocked()
         waiter.result(60)
         assert Path(f"/proc/{pid}").exists()
+
+
+def test_killed_nodes_unpublished_write_precedes_the_next_holders(
+        fuse_support, tmp_path, exit_stack, start_cluster, connect):
+    backing_directory = tmp_path / "backing"
+    backing_directory.mkdir()
+    exit_stack.enter_context(mount_caching_file_system(backing_directory, tmp_path / "mount"))
+    for name in ("first", "second"):
+        (backing_directory / name).touch()
+        (backing_directory / name).chmod(0o666)
+    cluster = start_cluster()
+    cluster.run_cli("share", "add", "remote", tmp_path / "mount", "--write=admin")
+    session = connect(cluster, 1)
+    pid = cluster.get_node_status(1)["pid"]
+    handles = {name: session.open("remote", name, "rw", "rw") for name in ("first", "second")}
+    for handle in handles.values():
+        handle.write(0, b"---")
+    descriptors = sorted(Path(f"/proc/{pid}/fd").iterdir(), key=lambda path: int(path.name))
+    names = [Path(os.path.realpath(path)).name for path in descriptors]
+    stalled_name, written_name = sorted(handles, key=names.index)  # The order of the exit's closes.
+    handles[written_name].lock(0, 3)
+    successor = connect(cluster, 2).open("remote", written_name, "rw", "rw")
+    grant = successor.lock_async(0, 3)
+    assert grant.wait_until_queued(30)
+
+    def write_after_grant():
+        grant.result(60)
+        successor.write(0, b"new")
+
+    close_flag = backing_directory / f"{stalled_name}.stalled"
+    write_flag = backing_directory / f"{written_name}.write.stalled"
+    with ThreadPoolExecutor() as pool:
+        for flag in (close_flag, write_flag):
+            flag.touch()
+            exit_stack.callback(flag.unlink, missing_ok=True)
+        pool.submit(handles[written_name].write, 0, b"old")
+        wait_until((backing_directory / f"{written_name}.write.started").exists)
+        os.kill(pid, signal.SIGKILL)
+        write_flag.unlink()
+        new_write = pool.submit(write_after_grant)
+        wait([new_write], timeout=6)  # The killed node's lease ends meanwhile.
+        close_flag.unlink()
+    new_write.result()
+    wait_until(lambda: not Path(f"/proc/{pid}").exists())
+    assert (backing_directory / written_name).read_bytes() == b"new"
+
+
+def test_blocked_file_delays_no_other_after_the_storage_has_slowed(start_slow_cluster, connect):
+    cluster, storage = start_slow_cluster(1)
+    size = 1 << 20
+    for index in range(5):
+        (storage.backing_directory / f"data/file{index}").write_bytes(bytes(size))
+    *blocked_handles, handle = [connect(cluster).open("data", f"file{index}", "r", "r")
+                                for index in range(5)]
+    with ThreadPoolExecutor(5) as pool, storage.add_rule(
+            "read", path="data/file[0-3]", block=True) as reads:
+        for blocked_handle in blocked_handles:
+            pool.submit(blocked_handle.read, 0, size)
+        reads.wait_until_blocked(4)
+        with storage.add_rule("write", path="cluster/*") as renewals:
+            storage.set_delay(0.08)
+            wait_until(lambda: len(renewals.get_calls()) >= 6)
+        assert pool.submit(handle.read, 0, size).result(30) == bytes(size)
+        storage.set_delay(0)
 
 
 def test_change_in_a_deep_directory_holds_no_descriptor_per_name(start_slow_cluster, connect):

@@ -18,11 +18,13 @@ struct flock DescribeLock(Incarnation incarnation, LockOwner owner, short type) 
 
 ExitMarker::ExitMarker() : file_(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)) {}
 
-void ExitMarker::Register(Incarnation self) {
+void ExitMarker::Register(Incarnation self, UnpublishedWrites& writes) {
   struct flock lock = DescribeLock(self, LockOwner::kProcess, F_RDLCK);
   if (fcntl(*file_, F_SETLK, &lock) != 0) return;
-  lock = DescribeLock(self, LockOwner::kOpenFile, F_RDLCK);
-  fcntl(*file_, F_OFD_SETLK, &lock);
+  writes.SetObserver([file = *file_, self](bool has_writes) {
+    struct flock marker = DescribeLock(self, LockOwner::kOpenFile, has_writes ? F_UNLCK : F_RDLCK);
+    fcntl(file, F_OFD_SETLK, &marker);
+  });
 }
 
 bool ExitMarker::IsExiting(Incarnation incarnation) const {

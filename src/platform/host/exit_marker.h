@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "platform/runtime/unique_descriptor.h"
+#include "platform/storage/unpublished_writes.h"
 
 namespace godwit::platform {
 
@@ -16,8 +17,9 @@ class ExitMarker {
   // Precedes the opening of clients' files, because descriptors are closed in ascending order.
   ExitMarker();
 
-  // After a failure, IsExiting never returns true for `self`.
-  void Register(Incarnation self);
+  // After a failure, IsExiting never returns true for `self`. Nor does it if the process is killed
+  // with `writes`, which the remaining closes could apply after those of a lock's next holder.
+  void Register(Incarnation self, UnpublishedWrites& writes);
   // Requires: `incarnation` is that of another process.
   bool IsExiting(Incarnation incarnation) const;
 

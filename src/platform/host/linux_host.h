@@ -64,7 +64,9 @@ class LinuxHost final : public membership::Host {
   membership::ProcessIdentity GetIdentity() const override { return identity_; }
   void ArmKillTimer(Time deadline) override;
   membership::ThreadActivity GetRecordThreadActivity() const override;
-  void RegisterProcess(Incarnation self) override { exit_marker_.Register(self); }
+  void RegisterProcess(Incarnation self) override {
+    exit_marker_.Register(self, record_loop_.lease_guard.GetUnpublishedWrites());
+  }
   bool IsExiting(Incarnation other) const override { return exit_marker_.IsExiting(other); }
   bool IsLinkUp() const override;
   Duration GetFenceAgentTimeout() const override { return options_.fence_agent_timeout; }

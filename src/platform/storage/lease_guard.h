@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "platform/storage/transfer_window.h"
+#include "platform/storage/unpublished_writes.h"
 
 namespace godwit::platform {
 
@@ -30,6 +31,7 @@ class LeaseGuard {
   bool HasWriteInFlight() const { return write_count_ > 0; }
 
   TransferWindow& GetTransferWindow() { return transfer_window_; }
+  UnpublishedWrites& GetUnpublishedWrites() { return unpublished_writes_; }
 
  private:
   void BeginWrite();
@@ -41,6 +43,7 @@ class LeaseGuard {
   std::mutex mutex_;
   std::condition_variable renewal_;
   TransferWindow transfer_window_;
+  UnpublishedWrites unpublished_writes_;
 };
 
 }  // namespace godwit::platform

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <utility>
 
 #include <boost/container/flat_map.hpp>
 #include <dirent.h>
@@ -425,11 +426,15 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> WriteFile(Descriptor file, std::uint64_t offset, std::string_view data,
                            Coherence coherence) override {
     const CachedStatus cached = GetCachedStatus(file);
+    const bool is_on_fuse = cached.mount_type.starts_with("fuse");
     const auto write = [&] {
-      return RunTransfer(file, data.size(), [&] { return WriteAll(file, offset, data); });
+      return RunTransfer(file, data.size(), [&] {
+        if (is_on_fuse && lease_guard_ != nullptr && !std::exchange(has_unpublished_write_, true))
+          lease_guard_->GetUnpublishedWrites().AddThread();
+        return WriteAll(file, offset, data);
+      });
     };
-    const bool can_truncate =
-        cached.mount_type.starts_with("fuse") && offset + data.size() > cached.size;
+    const bool can_truncate = is_on_fuse && offset + data.size() > cached.size;
     const SystemResult<> written = can_truncate ? RunWithoutDirectFlag(file, write) : write();
     if (written && cached.mount_type == kGlusterType) return SyncFile(file);
     return written && coherence == Coherence::kEnforced ? PublishWrites(file) : written;
@@ -438,7 +443,10 @@ class LinuxFileSystem final : public FileSystem {
   // The kernel calls a file system's flush operation at the close of every duplicate.
   SystemResult<> PublishWrites(Descriptor file) override {
     const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
-    return CheckTransfer(file, duplicate < 0 ? duplicate : close(duplicate));
+    const auto published = CheckTransfer(file, duplicate < 0 ? duplicate : close(duplicate));
+    if (duplicate >= 0 && std::exchange(has_unpublished_write_, false))
+      lease_guard_->GetUnpublishedWrites().RemoveThread();
+    return published;
   }
 
   SystemResult<> DiscardCachedData(Descriptor file) override {
@@ -671,6 +679,7 @@ class LinuxFileSystem final : public FileSystem {
   LeaseGuard* const lease_guard_;
   boost::container::flat_map<std::pair<std::uint64_t, std::uint64_t>, MountInfo> mounts_;
   bool needs_forced_sync_ = true;
+  bool has_unpublished_write_ = false;  // A job publishes each write before it ends.
   ThreadCredentials credentials_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <mutex>
 
@@ -24,9 +25,10 @@ class TransferWindow {
 
   // Waits in FIFO order until the window is not full, then returns `transfer()`.
   auto RunTransfer(std::size_t size, auto transfer) {
-    BeginTransfer(size);
+    Usage usage{size};
+    BeginTransfer(usage);
     auto result = transfer();
-    EndTransfer(size);
+    EndTransfer(usage);
     return result;
   }
 
@@ -35,19 +37,29 @@ class TransferWindow {
   std::size_t GetWaiterCount();
 
  private:
-  void BeginTransfer(std::size_t size);
-  void EndTransfer(std::size_t size);
+  struct Usage {
+    std::size_t size = 0;
+    std::uint64_t renewal_count = 0;  // At its admission.
+  };
+
+  void BeginTransfer(Usage& usage);
+  void EndTransfer(const Usage& usage);
   // These two require that `mutex_` is locked.
-  void AddUsage(std::size_t size);
+  void AddUsage(Usage& usage);
   void AdmitWaiters();
 
   std::mutex mutex_;  // Guards the members below.
   std::size_t size_ = kInitialSize;
+  // It omits the transfers that a whole renewal has overtaken, such as those of a blocked file.
   std::size_t used_size_ = 0;
-  std::size_t peak_size_ = 0;         // Of `used_size_`, since the latest renewal.
-  Duration idle_renewal_duration_{};  // Of the latest one that overlapped no transfer.
+  std::size_t recent_size_ = 0;  // The part of `used_size_` admitted since the latest renewal.
+  std::size_t peak_size_ = 0;    // Of `used_size_`, since the latest renewal.
+  std::uint64_t renewal_count_ = 0;
+  int min_size_renewal_count_ = 0;  // Since `size_` was last above kMinSize.
+  // Of the latest renewal that a smaller window could not have shortened.
+  Duration base_renewal_duration_{};
   ThreadQueue waiters_;
-  std::deque<std::size_t> waiter_sizes_;
+  std::deque<Usage*> waiting_usages_;
 };
 
 }  // namespace godwit::platform

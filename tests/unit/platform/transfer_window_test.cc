@@ -58,7 +58,7 @@ TEST_F(TransferWindowTest, BurstAfterIdleRenewalsGetsTheInitialSize) {
 TEST_F(TransferWindowTest, GrowsPastBlockedTransfersWhileRenewalsKeepTheirDuration) {
   window.HandleRenewal(200ms);
   StartTransfers();
-  for (const std::size_t expected_count : {16, 32, 64, 100}) {
+  for (const std::size_t expected_count : {16, 32, 80, 100}) {
     EXPECT_EQ(CountRunningTransfers(), expected_count);
     window.HandleRenewal(210ms);
   }
@@ -70,6 +70,25 @@ TEST_F(TransferWindowTest, ShrinksToItsMinimumWhileTransfersDelayRenewals) {
     StartTransfers();
     EXPECT_EQ(CountRunningTransfers(), expected_count);
     window.HandleRenewal(500ms);
+    EndTransfers();
+  }
+}
+
+TEST_F(TransferWindowTest, BlockedTransfersLeaveTheMinimumToOthersWhileRenewalsAreSlow) {
+  window.HandleRenewal(1ms);
+  StartTransfers();
+  for (const std::size_t expected_count : {16, 16, 20, 20, 22, 22, 24}) {
+    EXPECT_EQ(CountRunningTransfers(), expected_count);
+    window.HandleRenewal(1s);
+  }
+}
+
+TEST_F(TransferWindowTest, GrowsAgainIfRenewalsStaySlowAtItsMinimum) {
+  window.HandleRenewal(1ms);
+  for (const std::size_t expected_count : {16, 8, 4, 2, 2, 4, 8, 16, 32}) {
+    StartTransfers();
+    EXPECT_EQ(CountRunningTransfers(), expected_count);
+    window.HandleRenewal(200ms);
     EndTransfers();
   }
 }

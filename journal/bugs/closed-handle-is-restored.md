@@ -9,4 +9,4 @@ death, the first client reconnected its deny-write handle, and repeated the clos
 
 **Fix to try.** Send the removal before the record's close. That costs a message, and a round trip if the backup is not on the record's master.
 
-**Test.** None yet.
+**Expected failure.** `test_closed_handle_is_not_restored_after_a_conflict`.

@@ -6,7 +6,8 @@
 or it changed in the last 3 s and its backup's node fails too.
 
 **Cause.** A backup holds at most 256 locks, and names its file by a path that another node's rename outdates. Further copies
-follow only after 3 s without a change.
+follow only after 3 s without a change. Without a test: a deny-all handle with unsynced writes, and a failure during the
+restoration.
 
 **Open.** [Most other causes](../guard-validation.md) are fixed. Copies of every change would cost two more messages each.
 

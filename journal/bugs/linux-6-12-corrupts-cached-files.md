@@ -7,7 +7,7 @@ can read zeros after an append, also with Samba.
 
 **Cause.** Defects of that kernel's page cache, which Samba shows too. The zeros after an append remain for an open for writing,
 and for Kerberos mounts, which name no version; those have no test. Instead of losing an update, a read under the lock failed with
-`EIO` in 2 of 4 runs.
+`EIO` in 2 of 4 runs. One kind of [buffered write](linux-buffered-write-replaces-save.md) is still collected by no break.
 
 **Open.** Other lease grants [did not avoid them](../linux-client-defects.md). `cache=none` does.
 

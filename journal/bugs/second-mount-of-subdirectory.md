@@ -15,3 +15,6 @@ An independent test of that fix found three regressions:
 **Cost.** Up to 4,000 lookups per other mount of the same type, once per new volume.
 
 **Test.** `test_a_second_mount_of_a_subdirectory_has_the_same_locks`, and the tests that follow it.
+
+**Open.** An incomplete search counts as no match if the capacities differ, so both shares grant a deny-all open. The expected failure is
+`test_deep_mount_of_another_capacity_has_the_same_locks`; it passes if the outer mount is small.

@@ -70,7 +70,8 @@ def test_blocked_name_cannot_be_added_through_any_node(fresh_cluster, connect):
     file.rename("plan.locky")
 
 
-def test_existing_file_with_a_blocked_name_can_be_saved_and_moved(start_cluster, connect):
+@pytest.mark.parametrize("suffix", ["bat", "tmp"])
+def test_existing_file_with_a_blocked_name_can_be_saved_and_moved(start_cluster, connect, suffix):
     cluster = start_cluster(1)
     session = connect(cluster)
 
@@ -78,22 +79,22 @@ def test_existing_file_with_a_blocked_name_can_be_saved_and_moved(start_cluster,
         with session.open("data", path, "w", disposition="create") as file:
             file.write(0, path.encode())
 
-    save_file("build.bat")
-    cluster.run_cli("share", "set", "data", "--block-names", "*.bat")
+    save_file(f"build.{suffix}")
+    cluster.run_cli("share", "set", "data", "--block-names", f"*.{suffix}")
     save_file("replacement")
-    session.rename("data", "replacement", "build.bat", replace=True)
-    session.rename("data", "build.bat", "BUILD.bat")
-    session.rename("data", "BUILD.bat", "backup")
-    session.rename("data", "backup", "build.bat")
-    session.delete("data", "build.bat")
-    save_file("build.bat")
+    session.rename("data", "replacement", f"build.{suffix}", replace=True)
+    session.rename("data", f"build.{suffix}", f"BUILD.{suffix}")
+    session.rename("data", f"BUILD.{suffix}", "backup")
+    session.rename("data", "backup", f"build.{suffix}")
+    session.delete("data", f"build.{suffix}")
+    save_file(f"build.{suffix}")
     session.mkdir("data", "tools")
-    session.rename("data", "build.bat", "tools/build.bat")
+    session.rename("data", f"build.{suffix}", f"tools/build.{suffix}")
     with pytest.raises(godwit.AccessDenied):
-        session.rename("data", "tools/build.bat", "tools/other.bat")
+        session.rename("data", f"tools/build.{suffix}", f"tools/other.{suffix}")
     with pytest.raises(godwit.AccessDenied):
-        session.link("data", "tools/build.bat", "other.bat")
-    assert (cluster.share_directory / "tools/build.bat").read_text() == "build.bat"
+        session.link("data", f"tools/build.{suffix}", f"other.{suffix}")
+    assert (cluster.share_directory / f"tools/build.{suffix}").read_text() == f"build.{suffix}"
 
 
 @pytest.mark.parametrize("patterns", ["a,,b", "cad/*.exe", "*.a, *.b", "x" * 256])

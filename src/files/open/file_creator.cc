@@ -36,8 +36,7 @@ class FileCreator::Creation {
         is_directory_(options_.kind == FileKind::kDirectory) {}
 
   Task<Result<OpenResult>> Run() {
-    const bool is_existing_name =
-        services_.tunnels.FindCreationTime(location_.parent, location_.GetName()).has_value();
+    const bool is_existing_name = services_.tunnels.HasName(location_.parent, location_.GetName());
     const auto access = CheckNewFile(tree_, location_, options_, is_existing_name);
     if (!access) co_return Fail(access.error());
     if (IsLeaseKeyUsed()) co_return Fail(Status::kInvalidParameter);

@@ -413,8 +413,7 @@ class LinkRenamer::Attempt {
 
   // See IsBlockedPath.
   bool IsExistingName() const {
-    return target_.metadata ||
-           services_.tunnels.FindCreationTime(target_.parent, target_.GetName()) ||
+    return target_.metadata || services_.tunnels.HasName(target_.parent, target_.GetName()) ||
            (!request_.is_hard_link && FoldName(source_.GetName()) == FoldName(target_.GetName()));
   }
 

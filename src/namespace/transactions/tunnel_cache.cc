@@ -27,19 +27,24 @@ std::uint64_t HashEntryName(const Directory& directory, std::string_view name) {
 
 void TunnelCache::AddName(const Directory& directory, std::string_view name,
                           FileTime creation_time) {
-  if (IsTemporaryName(name)) return;
   AddEntry({directory.GetKey(), HashEntryName(directory, name)}, creation_time,
            scheduler_.GetTime() + kLifetime);
 }
 
-// An imported entry can expire before those that precede it in `expiries_`.
 std::optional<FileTime> TunnelCache::FindCreationTime(const Directory& directory,
                                                       std::string_view name) {
+  const Entry* entry = FindEntry(directory, name);
+  if (entry == nullptr || IsTemporaryName(name)) return std::nullopt;
+  return entry->creation_time;
+}
+
+// An imported entry can expire before those that precede it in `expiries_`.
+const TunnelCache::Entry* TunnelCache::FindEntry(const Directory& directory,
+                                                 std::string_view name) {
   RemoveOldNames();
   const auto entry = entries_.find({directory.GetKey(), HashEntryName(directory, name)});
-  if (entry == entries_.end() || entry->second.expiry_time <= scheduler_.GetTime())
-    return std::nullopt;
-  return entry->second.creation_time;
+  if (entry == entries_.end() || entry->second.expiry_time <= scheduler_.GetTime()) return nullptr;
+  return &entry->second;
 }
 
 void TunnelCache::ExportNames(std::uint64_t& exported_count,

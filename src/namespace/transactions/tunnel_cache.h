@@ -21,6 +21,10 @@ class TunnelCache {
 
   void AddName(const Directory& directory, std::string_view name, FileTime creation_time);
   std::optional<FileTime> FindCreationTime(const Directory& directory, std::string_view name);
+  // Also true for a temporary name, which passes on no creation time.
+  bool HasName(const Directory& directory, std::string_view name) {
+    return FindEntry(directory, name) != nullptr;
+  }
 
   // Appends a bounded number of the names after the first `exported_count` that this cache has ever
   // had, and advances that count.
@@ -36,6 +40,7 @@ class TunnelCache {
     std::size_t addition_count = 0;  // Its elements in `expiries_`.
   };
 
+  const Entry* FindEntry(const Directory& directory, std::string_view name);
   void AddEntry(const Key& key, FileTime creation_time, Time expiry_time);
   void RemoveOldNames();
 

@@ -6,6 +6,6 @@
 
 **Cause.** A close waits for its handle's rename, which waits for the break that the other client's close would end.
 
-**Open.** Release 0.4.0 has it too. Ending the lease when the close arrives would give `SHARING_VIOLATION` to an open that now waits for that close, and would let it pass the handle's cached writes.
+**Open.** Not attempted.
 
 **Expected failure.** `test_close_behind_a_waiting_rename_ends_its_lease`.

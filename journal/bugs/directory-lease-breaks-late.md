@@ -2,8 +2,8 @@
 
 **Found by** `check_continuity.py --failover`.
 
-**Symptom.** A cached listing misses a change for up to 4.5 s beside a failed link, and for 1 s if it was made through a link in
-another directory.
+**Symptom.** A cached listing misses a change beside a failed link, for 4.5 s in tests, and for 1 s if it was made through a link
+in another directory.
 
 **Cause.** No change waits for the break, and its report waits on a failed link until an eviction. A write is reported only to the
 directory of the handle's name.

@@ -12,6 +12,6 @@
 **Fix.** A bin has a marker, by which every share limits the access to it. Deletions and the expiry repair its directories, also those that 0.4.0 has damaged.
 Listings omit an inner bin. See [the design](../recycle-bin.md#protection).
 
-**Cost.** A directory with an inner bin looks empty, and can be deleted only once that bin has expired.
+**Cost.** A directory with an inner bin looks empty, and [cannot be deleted](inner-bin-keeps-directory.md) until that bin has expired.
 
 **Test.** `tests/integration/permissions/test_recycle_bin_protection.py`, and the crashes in `tests/storage/test_recycle_failures.py`.

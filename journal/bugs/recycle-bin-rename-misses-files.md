@@ -9,10 +9,11 @@
 | The directory of such a file is removed before its close | The file was destroyed | The bin waited for that directory, to copy it | The entry goes into the day's directory |
 | A project quota is full, or a file has a hard link in another project | `DISK_FULL` or `NOT_SAME_DEVICE` | Only the project's own bin was tried | The share's bin takes the file |
 | A directory's attributes fill ext4's block | `DISK_FULL` for the empty directory | Its copy also stores the original's file ID | The final copy omits that |
+| A quota's directory is renamed while its bin has no day's directory | That bin was never removed, and a test of the expiry failed at random | The search recognized a bin only by such a directory | Its marker counts too |
 
 A search for the hidden link in the replay of the deletion failed: by then, no intent exists.
 
 **Cost.** A replaced file is still lost if its nodes die between the replacement and its answer. Like any replaced file, it then needs a snapshot.
 
-**Test.** `CancellationKeepsTheEntryOfAnotherHandle`, `check_deletion_in_a_full_quota` in `tests/kernel/test_nested_quotas.py`, and the tests of replaced files, of
+**Test.** `CancellationKeepsTheEntryOfAnotherHandle`, `test_inner_bin_expires_after_its_directory_is_renamed`, `check_deletion_in_a_full_quota` in `tests/kernel/test_nested_quotas.py`, and the tests of replaced files, of
 another project and of full attributes in `tests/integration/permissions/test_recycle_bin_entries.py`.

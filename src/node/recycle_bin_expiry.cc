@@ -224,10 +224,14 @@ Task<> RecycleBinExpiry::SearchBins(const std::string& path) {
       continue;
     }
     Result<bool> is_inner = indexed_paths_.contains(child_path);
-    if (is_inner == false && !IsTopDirectory(share_, path) &&
-        co_await HasDateDirectory(child_path)) {
+    if (is_inner == false && !IsTopDirectory(share_, path)) {
+      const bool has_date_directory = co_await HasDateDirectory(child_path);
       const auto check_directory = [&](const files::Handle& directory) -> Task<Status> {
-        is_inner = co_await services_.files.GetRecycleBin().CanHaveInnerBin(directory);
+        files::RecycleBin& bin = services_.files.GetRecycleBin();
+        // A bin that its users have emptied still has its marker.
+        is_inner = true;
+        if (!has_date_directory) is_inner = co_await bin.IsInBin(*directory.tree, child_path);
+        if (is_inner == true) is_inner = co_await bin.CanHaveInnerBin(directory);
         co_return is_inner ? Status::kSuccess : is_inner.error();
       };
       RecordStatus(path, co_await ApplyToDirectory(path, check_directory));

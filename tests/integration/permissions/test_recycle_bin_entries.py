@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 import godwit
+from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from loop_volume import LoopVolume
 from permissions.share_site import GID, PASSWORD, UIDS, Site
@@ -199,6 +200,29 @@ def test_deletion_on_a_full_volume_fails_until_its_user_has_a_bin(root_site, exi
     [kept_path] = volume.glob("#recycle/*/*/budget")
     site.sessions["erik"].delete(site.share, str(kept_path.relative_to(site.directory)))
     assert not list(volume.rglob("budget"))
+
+
+def test_user_without_a_bin_frees_a_full_volume_by_truncation(root_site, exit_stack):
+    site = root_site
+    volume = mount_volume(site, exit_stack, "volume", "mode=777,size=1m,nr_inodes=32")
+    remove_share_on_exit(site, exit_stack)
+    enable_bin(site).create_file("hanna", "volume/plan", bytes(1 << 20))
+    use_all_inodes(volume)
+    assert shutil.disk_usage(volume).free == 0
+    site.sessions["hanna"].open(site.share, "volume/plan", "w", disposition="overwrite").close()
+    assert shutil.disk_usage(volume).free == 1 << 20
+
+
+@known_issue
+def test_tree_of_a_quota_can_be_deleted(root_site, exit_stack):
+    site = root_site
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    enable_bin(site).create_file("hanna", f"{path}/plan")
+    output = site.run_smbclient("hanna", f"deltree {path}")
+    assert len(list(site.directory.glob("volume/**/#recycle/**/plan"))) == 1
+    with expect_failure():
+        assert "NT_STATUS" not in output
 
 
 def test_full_outer_volume_does_not_affect_an_inner_bin(root_site, exit_stack):

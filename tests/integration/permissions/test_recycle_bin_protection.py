@@ -119,16 +119,22 @@ def test_inner_bin_expires_without_the_outer_one(root_site, exit_stack):
     wait_until(lambda: os.listdir(volume) == [])
 
 
-def test_inner_bin_expires_after_its_directory_is_renamed(root_site, exit_stack):
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_inner_bin_expires_after_its_directory_is_renamed(root_site, exit_stack, is_emptied):
     site = root_site
     path = mount_project(site, exit_stack)
     remove_share_on_exit(site, exit_stack)
     site.cluster.run_cli("share", "set", site.share, "--recycle-days", 30)
     delete_new_file(site, "hanna", f"{path}/plan")
+    if is_emptied:
+        [kept_path] = site.directory.glob(f"{path}/#recycle/*/*/plan")
+        for entry in (kept_path, kept_path.parent):
+            site.sessions["hanna"].delete(site.share, str(entry.relative_to(site.directory)))
     # A rename is refused while the first expiry has the bin open.
     wait_until(lambda: "NT_STATUS" not in site.run_smbclient("hanna", f"rename {path} {path}-2"))
     directory = site.directory / f"{path}-2"
-    move_to_date(directory, "hanna", 9)
+    if not is_emptied:
+        move_to_date(directory, "hanna", 9)
     start_expiry(site, 7)
     wait_until(lambda: os.listdir(directory) == [])
     site.sessions["hanna"].delete(site.share, f"{path}-2")

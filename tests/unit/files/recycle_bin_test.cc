@@ -3,6 +3,9 @@
 namespace godwit::files {
 namespace {
 
+using simulation::FileCall;
+using simulation::FileOperation;
+
 // The cluster's version precedes kRelease05Version, so the last close can only unlink the name.
 class RecycleBinUpgradeTest : public FileClusterTest {
  protected:
@@ -23,6 +26,15 @@ TEST_F(RecycleBinUpgradeTest, EntryPrecedesTheAcknowledgement) {
   EXPECT_EQ(reader.Close(), Status::kSuccess);
   EXPECT_EQ(volume.ReadFile("/share/plan"), std::nullopt);
   EXPECT_EQ(ReadKeptFile(), "content");
+}
+
+TEST_F(RecycleBinUpgradeTest, DeletionFailsWithoutHardLinks) {
+  volume.SetFaultInjector([](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation != FileOperation::kLink) return std::nullopt;
+    return simulation::FileFault{.error = std::errc::operation_not_supported};
+  });
+  EXPECT_NE(deleter.Delete("plan"), Status::kSuccess);
+  EXPECT_EQ(volume.ReadFile("/share/plan"), "content");
 }
 
 TEST_F(RecycleBinUpgradeTest, CancellationKeepsTheEntryOfAnotherHandle) {

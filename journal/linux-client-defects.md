@@ -31,6 +31,8 @@ Before 6.10, `cifs_write` sends a write-only descriptor's part of an uncached pa
 So on 6.1, each `write` of a shell's redirection or of `cp` is a round trip. 6.12 is told of its write caching if its NTLM message names
 its version. `cifs_writepage` has the same defect for a page that is reclaimed or migrated during a disconnection; that has not been reproduced.
 
+6.12 does the same to [the new name of a rename or link](bugs/linux-renames-to-ciphertext.md). Its terminator shows that, so the node refuses such a request.
+
 ## The open that replaces a lost handle is replayed
 
 With `hard`, 6.12 sends it again on its next connection, without a reconnection. It has no replay flag, because the counter of attempts stays zero; the first fix relied on that flag, and failed.

@@ -11,7 +11,8 @@ from smb.channel_client import ENCRYPTION, EncryptingTransport
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import OPLOCK_BREAK, Break, DirectoryClient
 from smb.raw_client import UNLOCK, Command, Status
-from smb.test_lost_leases import (OPEN, CachingLinuxClient, crash_cluster,
+from smb.test_leases import encode_rename
+from smb.test_lost_leases import (OPEN, RENAME_CLASS, CachingLinuxClient, crash_cluster,
                                   encode_persistent_request, save_file)
 
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
@@ -155,6 +156,15 @@ def test_encrypted_write_only_handle_excludes_write_caching(cluster, connect_smb
     assert notification == Break(key, "RHW", "RH", True)
     client.acknowledge_break(notification)
     assert client.receive_open().caching == "RH"
+
+
+def test_rename_to_a_resent_ciphertext_is_refused(cluster, connect_smb, path):
+    client = connect_smb(cluster, 0, EncryptingLinuxClient)
+    file_id, information = client.open_file(path, access="d"), encode_rename(f"{path}.new")
+    assert client.set_info(file_id, RENAME_CLASS, information + b"\x9c\x41") == (
+        Status.INVALID_PARAMETER)
+    assert (cluster.share_directory / path).exists()
+    assert client.set_info(file_id, RENAME_CLASS, information + bytes(2)) == Status.SUCCESS
 
 
 @pytest.mark.parametrize("fault", [None, "crash"])

@@ -50,6 +50,11 @@ Task<Status> SetName(Exchange& exchange, FileClass info_class, std::string_view 
   if (!information) co_return kInfoLengthMismatch;
   const auto encoded_path = ReadBytes(input, sizeof(*information), information->name_size);
   if (!encoded_path || information->root_directory != 0) co_return Status::kInvalidParameter;
+  // Linux 6.12 encrypts the name and its terminator in place, and after a reconnection sends that
+  // ciphertext as the name. This status makes it repeat a rename with a new buffer.
+  const auto terminator = ReadStructure<Le16>(input, sizeof(*information) + encoded_path->size());
+  if (exchange.IsFromLinux() && exchange.is_encrypted && terminator && *terminator != 0)
+    co_return Status::kInvalidParameter;
   auto path = DecodeUtf16(*encoded_path);
   if (!path) co_return Status::kObjectNameInvalid;
   if (path->starts_with('\\')) path->erase(0, 1);

@@ -2,8 +2,8 @@
 
 **Found by** an independent test (a model) of Linux's clients.
 
-**Symptom.** A Linux mount is disconnected by a crash, or for 14 s because its Kerberos tickets have ended. Another client gets
-its lock, and the program is told only if that still has it at the reconnection.
+**Symptom.** A Linux mount is disconnected for 5 s by a crash, or for 14 s because its Kerberos tickets have ended. Another client
+gets its lock, and the program is told only if that still has it at the reconnection.
 
 **Cause.** Linux drops its connection at a ticket's end, and locks again silently after a reconnection. Nothing records that
 another client has held the range meanwhile.

@@ -1,5 +1,6 @@
 """Defects of the kernel's SMB client that the server does not avoid."""
 
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -61,7 +62,21 @@ while not os.path.exists("/mnt/smb/changed"):
 mapping[9:] = b"X"
 mapping.flush()
 END"""
-TICKET_LIFETIME = 30
+SYNC_SCRIPT = """python3 - <<'END'
+import errno, os, threading
+def sync_file(index):
+    descriptor = os.open(f"/mnt/smb/file{index}", os.O_RDWR | os.O_CREAT)
+    print("opened", flush=True)
+    while True:
+        try:
+            os.pwrite(descriptor, b"x", 0)
+            os.fsync(descriptor)
+        except OSError as error:
+            print(errno.errorcode[error.errno], flush=True)
+for index in range(4):
+    threading.Thread(target=sync_file, args=(index,)).start()
+END"""
+TICKET_LIFETIME, MAX_RESET_COUNT = 30, 100
 
 
 @pytest.fixture
@@ -180,3 +195,16 @@ def test_lock_outlasts_the_last_ticket(start_guests, connect, exit_stack, monkey
     time.sleep(25)
     with expect_failure():
         assert not request.done()
+
+
+def test_sync_during_a_reconnection_keeps_its_descriptor(linux_6_12, start_guests, start_cluster):
+    [guest] = start_guests(1)
+    mount_smb(guest, start_cluster(1), options=["hard", "cache=none"])
+    writer = guest.start(SYNC_SCRIPT)
+    wait_until(lambda: writer.get_output().count("opened") == 4, 60)
+    with expect_failure():
+        for _ in range(MAX_RESET_COUNT):
+            subprocess.run(["ss", "--kill", "--tcp", "dst", guest.address], check=True,
+                           capture_output=True)
+            time.sleep(1)
+            assert "EBADF" not in writer.get_output()

@@ -175,10 +175,12 @@ Task<> BackupSender::Withdraw(DurableHandlePointer handle) {
   UpdateLeaseFlags(*handle, /*has_caching=*/false);
 }
 
+// The removals are sent at once, so that they precede the record's close on the link to its master.
+// Otherwise, a conflicting open could begin and end while a backup still exists.
 void BackupSender::Abandon(DurableHandle& handle) {
   RemoveCopies(handle);
   while (!handle.anchors.empty()) RemoveLastAnchor(handle);
-  handle.outdated_nodes.clear();
+  for (const NodeId node : std::exchange(handle.outdated_nodes, {})) SendBatch(node);
   UpdateLeaseFlags(handle, /*has_caching=*/false);
 }
 
@@ -345,10 +347,7 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
 BackupSender::Change& BackupSender::AddChange(NodeId node, HandleId id) {
   if (!batch_timer_.IsPending()) {
     batch_timer_.Start(kMaxBatchDelay, [this] {
-      while (!batches_.empty()) {
-        const NodeId recipient = batches_.begin()->first;
-        poll_.SendMessage(recipient, TakeBatch(recipient));
-      }
+      while (!batches_.empty()) SendBatch(batches_.begin()->first);
     });
   }
   Change& change = *batches_[node].mutable_backups()->add_changes();
@@ -360,10 +359,12 @@ void BackupSender::ScheduleBatch(NodeId node) {
   scheduled_nodes_.push_back(node);
   if (scheduled_nodes_.size() > 1) return;
   environment_.scheduler.Post([this] {
-    for (const NodeId recipient : std::exchange(scheduled_nodes_, {})) {
-      if (batches_.contains(recipient)) poll_.SendMessage(recipient, TakeBatch(recipient));
-    }
+    for (const NodeId recipient : std::exchange(scheduled_nodes_, {})) SendBatch(recipient);
   });
+}
+
+void BackupSender::SendBatch(NodeId node) {
+  if (batches_.contains(node)) poll_.SendMessage(node, TakeBatch(node));
 }
 
 proto::durable::Message BackupSender::TakeBatch(NodeId node) {

@@ -88,6 +88,7 @@ class BackupSender {
   Change& AddChange(NodeId node, HandleId id);
   // Sends the changes for `node` at the end of this iteration of the event loop.
   void ScheduleBatch(NodeId node);
+  void SendBatch(NodeId node);
   proto::durable::Message TakeBatch(NodeId node);
   Task<> WaitForNodes(std::set<NodeId> nodes);
 

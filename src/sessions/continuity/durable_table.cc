@@ -30,6 +30,11 @@ bool SurvivesBreak(const DurableHandle& handle, Time now) {
           !handle.HasCaching(Caching::kWrite));
 }
 
+// That is the state of a disconnected directory handle's lease, in which no open may share it.
+bool HasOnlyHandleCaching(const DurableHandle& handle) {
+  return handle.HasCaching(Caching::kHandle) && !handle.HasCaching(Caching::kRead);
+}
+
 }  // namespace
 
 DurableHandlePointer DurableTable::Find(HandleId id) const {
@@ -258,8 +263,12 @@ Result<std::optional<records::LeaseState>> DurableTable::SelectImportedLease(
   const records::RecordKey key = GetFileKey(set);
   std::optional<records::LeaseState> lease;
   if (set.has_lease()) lease = DecodeLease(set.lease());
-  // Only the previous node was told of the directory's changes.
-  if (lease && set.handles(0).is_directory()) lease = records::RemoveCaching(*lease);
+  // Only the previous node was told of the directory's changes. Handle caching shows conflicts.
+  if (lease && set.handles(0).is_directory()) {
+    const Caching caching = lease->caching & Caching::kHandle;
+    lease = records::RemoveCaching(*lease);
+    lease->caching = caching;
+  }
   const auto has_access = [](const HandleState& state) {
     return GetShareMode(state).access != locking::Access::kNone;
   };
@@ -303,7 +312,7 @@ void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles)
   for (const DurableHandlePointer& handle : handles) {
     handle->phase = Phase::kBusy;
     handle->has_imported_locks = false;
-    if (!handle->is_discarded) ResumeLease(*handle);
+    if (!handle->is_discarded && !HasOnlyHandleCaching(*handle)) ResumeLease(*handle);
     handle->is_backup_suspended = false;
     files::HandleTransfer::CompleteAdoption(*handle->handle);
     records::NoteLockRequest(GetLeases(), handle->claim->file->key);
@@ -429,8 +438,16 @@ bool DurableTable::EndBreak(DurableHandle& handle) {
 }
 
 void DurableTable::ResumeLease(DurableHandle& handle) {
-  if (handle.HasCaching(Caching::kHandle) && !handle.HasCaching(Caching::kRead))
+  if (HasOnlyHandleCaching(handle)) {
     GetLeases().EndCaching(*handle.claim);
+    // No conflict can close the lease's other handles any more, so they get only a grace period.
+    for (const DurableHandlePointer& sibling : ListLeaseHandles(handle.shared_from_this())) {
+      if (!sibling || sibling->phase != Phase::kDisconnected || sibling->durability.is_resilient())
+        continue;
+      sibling->disconnection_time = environment_.serving_clock.GetTime();
+      StartExpiryTimer(*sibling);
+    }
+  }
   LeaseTable::SetProvisional(*handle.claim, false);
 }
 

@@ -1,15 +1,11 @@
-"""Durable handles that end too early or too late."""
+"""Durable handles that end before their timeout."""
 
-import os
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from administration.helpers import open_file
 from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from smb.raw_client import Status
-from test_request_order import create_file_of_master
 
 pytestmark = known_issue
 
@@ -59,20 +55,3 @@ def test_handle_survives_a_crash_after_another_clients_rename(
     statuses = list_reconnection_statuses(fresh_cluster, connect_leasing, {"new": handle}, 1)
     with expect_failure():
         assert statuses == [Status.SUCCESS]
-
-
-def test_closed_handle_is_not_restored_after_a_conflict(fresh_cluster, connect_leasing, connect):
-    """Node 1 hangs before it has sent the removal of the handle's backup."""
-    session, client = connect(fresh_cluster, 0), connect_leasing(fresh_cluster, 1)
-    path = create_file_of_master(session, 0)
-    open_file(session, path, "r", "rw")  # The record stays on node 0.
-    handle = client.open_durable(path, "RH", share="r")
-    pid = fresh_cluster.get_node_status(1)["pid"]
-    time.sleep(BACKUP_DELAY)
-    assert client.close_file(handle.file_id) == Status.SUCCESS
-    os.kill(pid, signal.SIGSTOP)
-    open_file(session, path).close()
-    wait_until(lambda: session.administer("cluster_status").nodes[1].state == "down")
-    status = connect_leasing(fresh_cluster, 0).reconnect_handle(path, handle).status
-    with expect_failure():
-        assert status != Status.SUCCESS

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "godwit/proto/admin.pb.h"
 #include "sessions/continuity/durable_service.h"
@@ -279,6 +280,11 @@ class PersistentCluster : sessions::ClientLink {
   void Kill(int node) {
     DelayRestart(node);
     daemons[node]->Kill();
+  }
+  bool HasAdmitted(int node) {
+    return std::ranges::any_of(cluster_.GetRunningDaemons(), [node](Daemon* daemon) {
+      return ToInteger(daemon->GetId()) == node && daemon->GetHistory().admission_time != kNever;
+    });
   }
   void FailFenceAgentFor(Duration duration) { cluster_.FailFenceAgentFor(duration); }
   void WaitForDeath(int node) {
@@ -631,6 +637,176 @@ TEST_F(RestorationTest, EnforcementAfterAFailedLinkLastsAsLongAsTheReleaseTimeAl
   cluster->simulation.RunFor(failure_time + 14s - cluster->simulation.GetTime());
   for (const sessions::HandleId id : standby_ids)
     EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kLockNotGranted);
+}
+
+// An expected failure; see journal/bugs/join-during-restoration-loses-handle.md.
+TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
+  const auto crash_node = [this] {
+    owner = nullptr;
+    documents.clear();
+    StartCluster(CreateCrashScenario(3));
+    for (int index = 0; index < 250; ++index)
+      documents.push_back(OpenDocument(index, {false, Caching::kAll}));
+    cluster->simulation.RunFor(100ms);
+    cluster->daemons[1]->Kill();
+    owner = cluster->Connect(2);
+  };
+  crash_node();
+  ASSERT_TRUE(cluster->simulation.RunUntil([this] { return cluster->HasAdmitted(1); }, 30s));
+  const Duration join_time = cluster->simulation.GetTime();
+  crash_node();  // The second run has the same schedule until its reconnections.
+  cluster->simulation.RunFor(join_time - 25ms - cluster->simulation.GetTime());
+  std::deque<Future<Result<sessions::OpenedFile>>> files;
+  for (const Document& document : documents) {
+    files.emplace_back(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    cluster->simulation.RunFor(120us);
+  }
+  cluster->simulation.RunFor(1s);
+  const auto lost_count =
+      std::ranges::count_if(files, [](auto& file) { return !file.GetResult(); });
+  RecordProperty("lost_count", static_cast<int>(lost_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// The owner closes handles that deny writing, but its node crashes before it has the answers.
+class UnansweredCloseTest : public RestorationTest {
+ protected:
+  void OpenDocuments(Duration idle_duration) {
+    owner = nullptr;
+    documents.clear();
+    Scenario scenario = CreateCrashScenario();
+    scenario.max_network_latency = 100us;  // So that the crash precedes any delayed batch.
+    StartCluster(scenario);
+    for (int index = 0; index < kDocumentCount; ++index) {
+      cluster->simulation.GetVolume().WriteFile(GetStoragePath(fmt::to_string(index)), "");
+      documents.push_back(
+          OpenDocument(index, {false, Caching::kRead | Caching::kHandle}, locking::Access::kRead));
+    }
+    cluster->simulation.RunFor(idle_duration);
+  }
+
+  // Returns the number of handles that are restored although a writer on `writer_node` has opened
+  // and closed their files.
+  std::ptrdiff_t CountRestoredHandles(int writer_node) {
+    const sessions::SessionPointer closer = owner;
+    const sessions::SessionPointer writer = cluster->Connect(writer_node);
+    std::deque<Future<Status>> closes;
+    for (const Document& document : documents)
+      closes.emplace_back(closer->GetCloser().Close(document.request.handle_id));
+    cluster->simulation.RunFor(3ms);
+    std::vector<Document> written_documents;
+    const auto open_and_close = [&](Document document) -> Task<> {
+      const auto file = co_await writer->GetOpener().Open(
+          kCrashedTreeId, document.path,
+          {.access = AccessMask::kWriteData, .disposition = files::Disposition::kOpen});
+      if (file && co_await writer->GetCloser().Close(file->handle_id) == Status::kSuccess)
+        written_documents.push_back(std::move(document));
+    };
+    std::deque<Future<void>> writes;
+    for (const Document& document : documents) writes.emplace_back(open_and_close(document));
+    cluster->simulation.RunFor(12ms);
+    const std::vector<Document> conflicting_documents = written_documents;
+    EXPECT_FALSE(conflicting_documents.empty());
+    CrashOwnersNode();
+    cluster->simulation.RunFor(1s);
+    return std::ranges::count_if(conflicting_documents, [this](const Document& document) {
+      return Reconnect(document) != Status::kObjectNameNotFound;
+    });
+  }
+};
+
+TEST_F(UnansweredCloseTest, HandleIsNotRestoredAfterAConflict) {
+  for (const Duration idle_duration : {100ms, 4000ms}) {  // With one backup, and with three.
+    OpenDocuments(idle_duration);
+    EXPECT_EQ(CountRestoredHandles(/*writer_node=*/0), 0);
+  }
+}
+
+// An expected failure; see journal/bugs/closed-handle-is-restored.md.
+TEST_F(UnansweredCloseTest, HandleIsNotRestoredAfterAConflictBesideAFailedLink) {
+  OpenDocuments(100ms);
+  cluster->simulation.GetNetwork().HoldLink(NodeId{1}, NodeId{3});
+  cluster->simulation.GetNetwork().HoldLink(NodeId{1}, NodeId{0});
+  const auto restored_count = CountRestoredHandles(/*writer_node=*/1);
+  RecordProperty("restored_count", static_cast<int>(restored_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored_count, 0), "restored_count");
+}
+
+// Two handles of one directory lease, which have been disconnected for longer than a grace period.
+class DisconnectedDirectoryTest : public RestorationTest {
+ protected:
+  void SetUp() override {
+    StartCluster(CreateCrashScenario());
+    const records::LeaseRequest lease{
+        .key = records::LeaseKey(), .caching = Caching::kRead | Caching::kHandle, .epoch = 0};
+    for (int count = 0; count < 2; ++count) {
+      const auto file =
+          RunTask(owner->GetDurableOpener().Open(kCrashedTreeId, kPath,
+                                                 {.access = AccessMask::kReadData,
+                                                  .share = locking::Access::kRead,
+                                                  .disposition = files::Disposition::kOpenIf,
+                                                  .kind = files::FileKind::kDirectory,
+                                                  .lease = &lease},
+                                                 {}));
+      ASSERT_TRUE(file.value().durable_timeout);
+      documents.push_back({kPath, {.handle_id = file->handle_id, .lease_key = lease.key}});
+    }
+    cluster->daemons[1]->GetNode().GetSessionManager().AbandonSession(*owner);
+    cluster->simulation.RunFor(sessions::kGracePeriod + 1s);
+    cluster->Kill(3);  // A change of the cluster leaves the lease only handle caching.
+    cluster->WaitForDeath(3);
+    cluster->simulation.RunFor(100ms);
+  }
+
+  void HandOverHandles() {
+    sessions::SessionManager& manager = cluster->daemons[1]->GetNode().GetSessionManager();
+    RunTask(manager.HandOverDurableHandles({NodeId{2}}, /*is_stopping=*/false));
+    cluster->simulation.RunFor(1s);
+    EXPECT_THAT(manager.GetDurableService().GetTable().ListHandleIds(), testing::IsEmpty());
+  }
+
+  bool OpenForDeletion() {
+    const sessions::SessionPointer colleague = cluster->Connect(0);
+    return RunTask(colleague->GetOpener().Open(
+                       kCrashedTreeId, kPath,
+                       {.access = AccessMask::kDelete, .disposition = files::Disposition::kOpen}))
+        .has_value();
+  }
+
+  static constexpr const char* kPath = "directory";
+};
+
+TEST_F(DisconnectedDirectoryTest, SecondHandleReconnectsThroughAnotherNode) {
+  owner = cluster->Connect(2);
+  for (const Document& document : documents) {
+    EXPECT_EQ(Reconnect(document), Status::kSuccess);
+    cluster->simulation.RunFor(1s);
+  }
+}
+
+TEST_F(DisconnectedDirectoryTest, HandlesOutlastADrain) {
+  HandOverHandles();
+  owner = cluster->Connect(0);
+  for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(DisconnectedDirectoryTest, ConflictClosesTheHandlesAfterADrain) {
+  HandOverHandles();
+  EXPECT_TRUE(OpenForDeletion());
+  owner = cluster->Connect(0);
+  for (const Document& document : documents)
+    EXPECT_EQ(Reconnect(document), Status::kObjectNameNotFound);
+}
+
+TEST_F(DisconnectedDirectoryTest, SecondHandleEndsAGracePeriodAfterTheFirstReconnection) {
+  owner = cluster->Connect(1);
+  ASSERT_EQ(Reconnect(documents[0]), Status::kSuccess);
+  ASSERT_EQ(RunTask(owner->GetCloser().Close(documents[0].request.handle_id)), Status::kSuccess);
+  cluster->simulation.RunFor(sessions::kGracePeriod - 1s);
+  EXPECT_FALSE(OpenForDeletion());
+  cluster->simulation.RunFor(2s);
+  EXPECT_TRUE(OpenForDeletion());
 }
 
 // A client ignores a break that precedes the response to its create.

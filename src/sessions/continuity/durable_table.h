@@ -92,6 +92,8 @@ class DurableTable {
 
   // Closes the handle unless it has a connection. Calls no other module before it returns.
   void Discard(HandleId id);
+  // Also increments the counter `cause` if that ends the handle.
+  void DiscardWithCause(HandleId id, std::string_view cause);
   // For each handle of a lease whose break is sent. Calls no other module before it returns.
   void HandleBreak(HandleId id);
   // Keeps the handles that `filter` selects from reconnecting.
@@ -111,8 +113,6 @@ class DurableTable {
   DurableHandlePointer Insert(HandleId id, Durability durability, records::HandleClaim& claim);
   // Returns the lease with which the handles of `set` continue here. Fails as ImportHandles does.
   Result<std::optional<records::LeaseState>> SelectImportedLease(const HandleSet& set) const;
-  // Discards the handle, and increments the counter `cause` if that ends it.
-  void DiscardWithCause(HandleId id, std::string_view cause);
   // Ends a break that the handle's client cannot acknowledge. Returns false if the client can do so
   // through another handle.
   bool EndBreak(DurableHandle& handle);

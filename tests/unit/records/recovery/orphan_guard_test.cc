@@ -574,6 +574,34 @@ TEST_F(OrphanGuardTest, ManyGuardsOfOneFileStartInLinearSteps) {
   EXPECT_TRUE(guards.MayHaveGuard(key, kGuardCount));
 }
 
+// A master of release 0.4.0 would take a guard that awaits its validation for a valid one.
+class Version4OrphanGuardTest : public OrphanGuardTest {
+ protected:
+  Version4OrphanGuardTest() { cluster_version = cluster_log::kRelease04Version; }
+};
+
+TEST_F(Version4OrphanGuardTest, GuardSurvivesItsMastersCrash) {
+  OpenDurable(kDenyWrite, 10s);
+  KillNode(kOrigin);
+  KillNode(kLocationMaster);
+  EXPECT_EQ(Probe(3, kShareAll), Status::kRetry);
+  EXPECT_TRUE(Restore(2));
+}
+
+TEST_F(Version4OrphanGuardTest, GuardThatNeedsAValidationDoesNotStart) {
+  const int successor = RankSurvivors()[1];
+  OpenDurable(kShareAll, 10s, successor);
+  StartWaiter(Open(kLocationMaster));
+  for (int node = 1; node < kNodeCount; ++node) HoldLink(node, kLocationMaster);
+  SuspectNode(successor, kLocationMaster);
+  RunUntilIdle();
+  CrashNode(kOrigin);
+  StartRecovery();
+  RunUntilIdle();
+  EXPECT_EQ(GetCounters(successor).GetCount("durable.lost.unguarded"), 1);
+  EXPECT_FALSE(GetRecords(successor).GetOrphanGuards().MayHaveGuard(key, kOrphanId));
+}
+
 class ImpliedOrphanGuardTest : public OrphanGuardTest {
  protected:
   void SetUp() override { StartCluster({.recent_record_capacity = 0}); }

@@ -79,7 +79,7 @@ void RecordCluster::StartRecovery() {
     (node->is_evicted ? view_.evicted : view_.members).push_back(node->process.GetMember());
   }
   view_.have_evicted_leases_ended = have_evicted_leases_ended && !view_.evicted.empty();
-  view_.cluster_version = cluster_log::kRelease05Version;
+  view_.cluster_version = cluster_version;
   view_.recovery_master = view_.members.front().id;
   for (const Member& member : view_.members) {
     nodes_[ToInteger(member.id)]->recovery.HandleView(view_);

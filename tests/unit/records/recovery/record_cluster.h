@@ -118,6 +118,7 @@ class RecordCluster : public testing::Test {
   int unlink_count = 0;
   bool have_evicted_leases_ended = false;  // For the next view.
   Options recovery_options;                // For the next StartNode.
+  cluster_log::ClusterVersion cluster_version = cluster_log::kRelease05Version;  // Of each view.
   std::vector<NodeId> eviction_requests;
 
  private:

@@ -146,10 +146,9 @@ Task<bool> DirectoryWatch::CanList(const Tree& tree) {
                               AccessMask::kReadData);
 }
 
+// The handle can be closed or discarded meanwhile.
 Task<Result<Directory>> DirectoryWatch::EnterDirectory(const Tree& tree) {
-  const HandleTable::Call call(services_.handles, directory_);
-  co_return co_await services_.resolver.EnterDirectory(tree,
-                                                       services_.handles.GetStoredPath(directory_));
+  return services_.resolver.EnterDirectory(tree, services_.handles.GetStoredPath(directory_));
 }
 
 // A link has several names during a rename, and after one whose node has died.

@@ -111,6 +111,21 @@ TEST_F(WatchTest, DeletionOfTheDirectoryEndsAWaitingRequest) {
   EXPECT_EQ(GetStatus(waiting.GetResult()), kDeletePending);
 }
 
+// An event can start that check after a move has exported the handle, which it then discards.
+TEST_F(WatchTest, AccessCheckOfARecursiveWatchKeepsNoReferenceToTheHandle) {
+  Handle& handle = watcher.Open("directory", "r").handle;
+  watch =
+      simulation.RunTask(watcher.service.WatchDirectory(handle, {kNames, /*is_recursive=*/true}))
+          .value();
+  ExpireCaches();
+  DirectoryWatch::Request request(watcher.process.GetEventLoop(), 100, nullptr);
+  Future waiting(watch->WaitForEvents(request));
+  EXPECT_EQ(handle.call_count, 0);
+  watch->Stop();
+  RunUntilIdle();
+  EXPECT_EQ(GetStatus(waiting.GetResult()), kFileClosed);
+}
+
 TEST_F(WatchTest, HidesNamesThatItsUserCouldNotListWhenTheyChanged) {
   volume.CreateDirectories("/share/private/public");
   for (const char* path : {"/share", "/share/directory", "/share/private/public"}) {

@@ -10,6 +10,7 @@
 | A project quota is full, or a file has a hard link in another project | `DISK_FULL` or `NOT_SAME_DEVICE` | Only the project's own bin was tried | The share's bin takes the file |
 | A directory's attributes fill ext4's block | `DISK_FULL` for the empty directory | Its copy also stores the original's file ID | The final copy omits that |
 | A quota's directory is renamed while its bin has no day's directory | That bin was never removed, and a test of the expiry failed at random | The search recognized a bin only by such a directory | Its marker counts too |
+| A full quota has space for its bin, but not for the user's directory | That bin was never removed | Only the day's directory added it to the index | That failure does too |
 
 A search for the hidden link in the replay of the deletion failed: by then, no intent exists.
 

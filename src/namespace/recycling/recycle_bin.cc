@@ -84,6 +84,17 @@ Task<Result<std::string>> RecycleBin::FindQuotaRoot(const Tree& tree, const std:
   co_return *root;
 }
 
+// After a failure, the bin only expires later: each day's first deletion adds it again.
+Task<> RecycleBin::IndexBin(std::string bin_path) {
+  const auto added = co_await services_.transactions.storage.Run([&](FileSystem& file_system) {
+    return AddToBinIndex(file_system, services_.cluster_directory, bin_path);
+  });
+  if (!added) {
+    services_.environment.logger.warn("cannot add path={:?} to the index of recycle bins: {}",
+                                      bin_path, std::make_error_code(added.error()).message());
+  }
+}
+
 // Returns the path of today's directory in the bin of `directory_path`.
 Task<Result<std::string>> RecycleBin::PrepareDateDirectory(const Request& request,
                                                            const std::string& directory_path,
@@ -96,20 +107,16 @@ Task<Result<std::string>> RecycleBin::PrepareDateDirectory(const Request& reques
   std::string path = directory_path;
   for (const Level level : {Level::kBin, Level::kUser, Level::kDate}) {
     auto location = co_await directories_.LookUpPath(tree, JoinPath(path, names[ToInteger(level)]));
-    if (location && !location->metadata && level == Level::kDate && is_inner) {
-      const std::string bin_path(GetParentPath(path));
-      const auto added = co_await services_.transactions.storage.Run([&](FileSystem& file_system) {
-        return AddToBinIndex(file_system, services_.cluster_directory, bin_path);
-      });
-      // The bin only expires later: each day's first deletion adds it again.
-      if (!added) {
-        services_.environment.logger.warn("cannot add path={:?} to the index of recycle bins: {}",
-                                          bin_path, std::make_error_code(added.error()).message());
-      }
-    }
+    if (location && !location->metadata && level == Level::kDate && is_inner)
+      co_await IndexBin(std::string(GetParentPath(path)));
     if (location) {
       location = co_await directories_.PrepareDirectory(tree, *std::move(location),
                                                         {level, level == Level::kBin ? 0 : uid});
+    }
+    // The expiry removes such an incomplete bin, which would prevent the deletion of its parent.
+    if (location == Fail(Status::kDiskFull) && level != Level::kDate && is_inner) {
+      const auto bin = co_await directories_.LookUpPath(tree, JoinPath(directory_path, names[0]));
+      if (bin && bin->metadata) co_await IndexBin(bin->path);
     }
     if (!location) co_return Fail(location.error());
     path = std::move(location->path);

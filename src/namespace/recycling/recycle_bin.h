@@ -68,6 +68,7 @@ class RecycleBin {
   bool NeedsLink(const Handle& handle) const;
   Task<Result<std::string>> FindQuotaRoot(const Tree& tree, const std::string& top_path,
                                           const std::string& path);
+  Task<> IndexBin(std::string bin_path);
   Task<Result<std::string>> PrepareDateDirectory(const Request& request,
                                                  const std::string& directory_path, bool is_inner);
   Task<Result<std::string>> CopyAncestors(const Request& request, std::string parent_path,

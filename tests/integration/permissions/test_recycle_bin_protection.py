@@ -10,7 +10,7 @@ from local_cluster import get_program_path, wait_until
 from permissions.share_site import GID, PASSWORD, UIDS, Site
 from permissions.test_recycle_bin import enable_bin, get_user_path, list_kept_files, move_to_date
 from permissions.test_recycle_bin_entries import (add_share, mount_project, mount_volume,
-                                                  remove_share_on_exit)
+                                                  remove_share_on_exit, use_all_inodes)
 from permissions.windows_client import DELETE
 from smb.raw_client import Status
 
@@ -138,6 +138,26 @@ def test_inner_bin_expires_after_its_directory_is_renamed(root_site, exit_stack,
     start_expiry(site, 7)
     wait_until(lambda: os.listdir(directory) == [])
     site.sessions["hanna"].delete(site.share, f"{path}-2")
+
+
+def test_expiry_removes_the_inner_bin_of_a_failed_deletion(root_site, exit_stack):
+    site = root_site
+    volume = mount_volume(site, exit_stack, "volume", "mode=777,nr_inodes=32")
+    remove_share_on_exit(site, exit_stack)
+    site.create_file("hanna", "volume/plan")
+    use_all_inodes(volume)
+    (volume / "filler-0").unlink()
+    start_expiry(site, 30)
+    index_directory = site.cluster.directory / "storage/cluster/recycle-bins"
+    # The share's only search, which would find the bin too, ends with this entry.
+    wait_until(lambda: any(path.resolve() == site.directory.resolve()
+                           for path in index_directory.glob("*")))
+    with pytest.raises(godwit.Error, match="DISK_FULL"):
+        site.sessions["hanna"].delete(site.share, "volume/plan")
+    assert (volume / "#recycle").exists()
+    (volume / "filler-1").unlink()
+    start_expiry(site, 7)
+    wait_until(lambda: not (volume / "#recycle").exists())
 
 
 def test_search_finds_the_inner_bin_of_an_earlier_release(root_site, exit_stack):

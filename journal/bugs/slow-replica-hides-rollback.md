@@ -6,6 +6,6 @@
 
 **Fix.** The load has no timeout. After 10 s the node logs what it waits for, and how to start without that disk.
 
-**Cost.** A node whose local disk hangs at its start does not join until an administrator gives it an empty `state_directory`. The other nodes serve meanwhile.
+**Cost.** A node whose local disk hangs at its start does not join until an administrator gives it an empty `state_directory`. The other nodes serve meanwhile, [also after a stop of all nodes](unloaded-node-takes-over.md).
 
 **Test.** `IsDetectedByAReplicaThatLoadsSlowly`. It replaces `ANodeWhoseReplicaNeverLoadsStartsFromTheLog`, which asserted the defect.

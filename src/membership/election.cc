@@ -82,13 +82,12 @@ std::optional<View> Election::PlanTakeover() {
     warning_.Log("cannot join: an administrator has banned or removed this node");
     return std::nullopt;
   }
-  // Until it is ready, its replica can still prove that this view is from before a rollback.
-  const bool may_fence =
-      node_.is_ready_to_join || options_.fencing_method != FencingMethod::kCommand;
+  // Until it is ready, it could not commit for the nodes that it admits, and its replica can still
+  // prove that this view is from before a rollback.
+  if (!node_.is_ready_to_join) return std::nullopt;
   std::vector<NodeId> evicted_ids;
   for (const Member member : node_.GetView().members) {
-    if (!deaths_.IsProvenDead(member) && !(may_fence && leases_.HasCounterStopped(member)))
-      return std::nullopt;
+    if (!deaths_.IsProvenDead(member) && !leases_.HasCounterStopped(member)) return std::nullopt;
     evicted_ids.push_back(member.id);
   }
   for (const Member member : node_.GetView().members) {

@@ -60,8 +60,7 @@ class Membership {
   // Starts to join the cluster.
   void Start();
 
-  // While it is false, a running cluster does not admit this node, and it has no host fenced
-  // for a takeover.
+  // While it is false, this node neither joins a running cluster nor takes a stopped one over.
   void SetReadyToJoin(bool is_ready) { node_.is_ready_to_join = is_ready; }
 
   // Extends Options::node_ids.

@@ -50,6 +50,21 @@ TEST(AdmissionTest, NodeThatIsNotReadyNeitherJoinsNorTakesOver) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
 }
 
+TEST(AdmissionTest, NodeThatIsNotReadyLeavesAStoppedClusterToTheOthers) {
+  TestCluster cluster(2);
+  cluster.StartAllNodes();
+  for (const int index : {0, 1}) cluster.CrashNode(index);
+  const Generation generation = cluster.latest_view.generation;
+  cluster.StartNode(0);
+  cluster.GetDaemon(0).membership->SetReadyToJoin(false);
+  cluster.RunFor(60s);
+  EXPECT_EQ(cluster.latest_view.generation, generation);
+  cluster.StartNode(1);
+  EXPECT_TRUE(cluster.WaitForMembers({1}, 1s));
+  cluster.GetDaemon(0).membership->SetReadyToJoin(true);
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
+}
+
 TEST(AdmissionTest, RebootProvesDeathOfEveryNodeOnTheHost) {
   TestCluster cluster(3);
   cluster.StartAllNodes();

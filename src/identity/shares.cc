@@ -5,6 +5,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "cluster_log/directory.h"
 #include "identity/accounts.h"
 #include "identity/id_map.h"
 
@@ -55,12 +56,14 @@ SystemResult<FileMetadata> GetMetadataWithoutLinks(FileSystem& file_system,
 }
 
 // A second mount has another path and can have another device, but it has the same inode numbers.
+// New volumes assign equal numbers too, so the subdirectory has a name that is not common.
 bool OverlapsOtherMount(FileSystem& file_system, const std::string& path,
                         const std::string& cluster_directory) {
   const auto read_inodes = [&](const std::string& directory) {
     return GetMetadataWithoutLinks(file_system, directory + ".").and_then([&](const auto& parent) {
-      return GetMetadataWithoutLinks(file_system, directory + "log").map([&](const auto& log) {
-        return std::pair(parent.inode, log.inode);
+      const std::string child_path = directory + std::string(cluster_log::kIncarnationDirectory);
+      return GetMetadataWithoutLinks(file_system, child_path).map([&](const auto& child) {
+        return std::pair(parent.inode, child.inode);
       });
     });
   };

@@ -4,6 +4,9 @@ import subprocess
 
 import pytest
 
+from local_cluster import run_cluster
+from volume_mounts import mount_tmpfs
+
 
 def test_share_contains_no_secret_of_the_node(cluster):
     node_directory = cluster.directory / "nodes/0"
@@ -21,3 +24,19 @@ def test_share_overlaps_no_second_mount_of_the_cluster_directory(
     (tmp_path / "cluster/inner").mkdir()
     result = cluster.run_cli("share", "add", "all", tmp_path / path, check=False)
     assert result.returncode == 2 and "overlaps the cluster directory" in result.stderr
+
+
+def test_directory_with_the_inode_numbers_of_the_cluster_log_is_shared(
+        fuse_support, tmp_path, exit_stack):
+    directory = mount_tmpfs(exit_stack, tmp_path / "first")
+    cluster = exit_stack.enter_context(run_cluster(directory / "site", node_count=1))
+    path = mount_tmpfs(exit_stack, tmp_path / "second")
+    original = cluster.directory / "storage"
+    for name in "cluster", "log":
+        path, original = path / name, original / name
+        path.mkdir()
+        while path.stat().st_ino < original.stat().st_ino:
+            path.rmdir()
+            path.mkdir()
+        assert path.stat().st_ino == original.stat().st_ino
+    cluster.run_cli("share", "add", "logs", path)

@@ -172,7 +172,7 @@ SystemResult<Descriptor> OpenSnapshotRoot(FileSystem& file_system, const Snapsho
 
 SystemResult<> RotateCephSnapshots(FileSystem& file_system, Descriptor root,
                                    const std::string& prefix, const std::string& label,
-                                   std::size_t count) {
+                                   std::size_t count, bool& is_above_limit) {
   const auto opened = file_system.OpenFile(root, kCephSnapshotDirectory, OpenMode::kRead);
   if (!opened) return Fail(opened.error());
   const ScopedDescriptor directory(file_system, *opened);
@@ -190,11 +190,13 @@ SystemResult<> RotateCephSnapshots(FileSystem& file_system, Descriptor root,
   };
   const auto create_snapshot = [&] {
     const SystemResult<> created = file_system.CreateDirectory(*directory, name, 0755);
+    if (created) is_above_limit = false;
     return created == Fail(errc::file_exists) ? SystemResult<>() : created;
   };
   SystemResult<> result = create_snapshot();
-  if (result == Fail(errc::too_many_links) && !earlier->empty()) {
+  if (result == Fail(errc::too_many_links) && !earlier->empty() && !is_above_limit) {
     result = remove_oldest().and_then(create_snapshot);
+    is_above_limit = result == Fail(errc::too_many_links);
     if (result && earlier->size() + 1 < count) return Fail(errc::too_many_links);
   }
   while (result && earlier->size() >= count) result = remove_oldest();

@@ -44,8 +44,11 @@ SystemResult<Descriptor> OpenSnapshotRoot(FileSystem& file_system, const Snapsho
 // `count` - 1 with that prefix whose labels precede it. A later label stems from another clock, so
 // that snapshot is neither counted nor removed. At the storage's limit, the new snapshot replaces
 // the oldest; if fewer than `count` then remain, this fails with too_many_links.
+//
+// The snapshots of ancestors count toward that limit, so a removal may make no room. That sets
+// `is_above_limit`, which prevents further replacements until a snapshot has been taken.
 SystemResult<> RotateCephSnapshots(FileSystem& file_system, Descriptor root,
                                    const std::string& prefix, const std::string& label,
-                                   std::size_t count);
+                                   std::size_t count, bool& is_above_limit);
 
 }  // namespace godwit::files

@@ -128,16 +128,19 @@ Task<Result<void, std::string>> ShareMaintenance::TakeSnapshots(const proto::Sha
     daily_count = std::max(daily_count, other.daily_snapshots());
   }
   const WallTime now = environment_.scheduler.GetWallTime();
+  bool is_above_limit = paths_above_snapshot_limit_.contains(share.path());
   const SystemResult<> rotated =
       co_await storage_.Run(MakeVolumeJobKey(share.file_system_id()), [&](FileSystem& file_system) {
         const auto rotate = [&](const char* prefix, const char* format, std::size_t count) {
           if (count == 0) return SystemResult<>();
           return files::RotateCephSnapshots(file_system, *tree.root->descriptor, prefix,
-                                            FormatTime(format, now), count);
+                                            FormatTime(format, now), count, is_above_limit);
         };
         const SystemResult<> hourly = rotate("godwit-hourly-", kHourFormat, hourly_count);
         return rotate("godwit-daily-", kDayFormat, daily_count).and_then([&] { return hourly; });
       });
+  paths_above_snapshot_limit_.erase(share.path());
+  if (is_above_limit) paths_above_snapshot_limit_.insert(share.path());
   if (rotated == Fail(std::errc::too_many_links)) {
     co_return Fail(fmt::format(
         "CephFS keeps fewer than snapshot_count={} per directory; raise its mds_max_snaps_per_dir",

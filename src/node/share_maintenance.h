@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "effects/poll_timer.h"
@@ -66,6 +67,7 @@ class ShareMaintenance {
   const bool is_only_node_;  // Of those that are configured.
   bool is_master_ = false;
   std::map<std::pair<std::string, std::string>, Job> jobs_;  // By share and name.
+  std::set<std::string> paths_above_snapshot_limit_;         // See RotateCephSnapshots.
   PollTimer timer_{environment_.scheduler};
   CacheAgeWatcher cache_age_watcher_{identities_, files_};
   TaskScope job_tasks_;

@@ -77,3 +77,21 @@ def test_schedule_continues_at_the_limit_of_the_storage(start_ceph_cluster):
     cluster.run_cli("share", "set", "data", "--hourly-snapshots", 24, "--daily-snapshots", 200)
     wait_until(lambda: len(set(os.listdir(directory)) - names) >= 2)
     assert len(os.listdir(directory)) == 100
+
+
+def test_repeated_failure_above_the_limit_removes_no_further_snapshot(start_ceph_cluster):
+    names = [format_daily_name(-day) for day in range(2, 7)]
+    cluster, directory = start_with_snapshots(start_ceph_cluster, names)
+    parent = cluster.share_directory.parent / ".snap"
+    for index in range(100):
+        (parent / f"site-{index}").mkdir()
+    log_path = cluster.directory / "nodes/0/godwitd.log"
+    for count in range(30, 33):  # Each change repeats the job.
+        cluster.run_cli("share", "set", "data", "--daily-snapshots", count)
+        wait_until(lambda: f"snapshot_count={count} " in log_path.read_text())
+    assert set(names[:-1]) <= set(os.listdir(directory))
+
+    for index in range(100):
+        (parent / f"site-{index}").rmdir()
+    cluster.run_cli("share", "set", "data", "--daily-snapshots", 1)
+    wait_until(lambda: set(names).isdisjoint(os.listdir(directory)))

@@ -7,3 +7,7 @@
 **Fix.** The check needs only the path, and keeps no reference to the handle.
 
 **Test.** `WatchTest.AccessCheckOfARecursiveWatchKeepsNoReferenceToTheHandle`.
+
+**The same mistake.** The check after a change of the user's groups, and the lookup of a directory that is being renamed (also in 0.4.0),
+need the handle. Both now wait for the end of a move. They have no directed test; a node checks that a discarded handle has no call,
+so the simulator's runs report each such case.

@@ -89,6 +89,9 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   void Abandon() { state_.is_abandoned = true; }
   bool IsAbandoned() const { return state_.is_abandoned; }
   bool IsQuiesced() const { return state_.is_quiesced; }
+  Task<> WaitWhileQuiesced() {
+    while (state_.is_quiesced) co_await state_.change.Wait();
+  }
   // Echoes confirm this node's lease, so they continue until the session is ready for its export.
   bool CanStartRequest(bool is_echo) const {
     return !state_.is_quiesced || (is_echo && !is_export_prepared_);

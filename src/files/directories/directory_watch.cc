@@ -65,7 +65,7 @@ void DirectoryWatch::Stop() {
 Task<Result<notification::Events>> DirectoryWatch::RunRequest(Request& request) {
   while (watch_ && !request.is_cancelled_) {
     if (&request == &requests_.front()) {
-      auto path = co_await LocateDirectory();
+      auto path = co_await LocateDirectory(request);
       Result<TreePointer> tree = tree_;
       if (watch_) tree = co_await GetCurrentTree(request);
       Result<Directory> directory = Fail(Status::kAccessDenied);
@@ -134,9 +134,16 @@ Task<Result<TreePointer>> DirectoryWatch::GetCurrentTree(Request& request) {
   tree->root = opened_tree->root;
   tree->token = options.token;
   tree->options = std::move(options);
-  if (watch_ && *tree->token != *tree_->token && !co_await CanList(*tree))
-    co_return Fail(Status::kAccessDenied);
+  if (*tree->token == *tree_->token || !co_await WaitForHandle(request)) co_return tree;
+  if (!co_await CanList(*tree)) co_return Fail(Status::kAccessDenied);
   co_return tree;
+}
+
+// Must directly precede each call on the handle: a move does not wait for a request that has begun
+// to wait, and frees the handle. Returns false if the watch has stopped.
+Task<bool> DirectoryWatch::WaitForHandle(Request& request) {
+  if (watch_ && request.wait_for_move_ && !request.on_waiting_) co_await request.wait_for_move_();
+  co_return watch_ != nullptr;
 }
 
 Task<bool> DirectoryWatch::CanList(const Tree& tree) {
@@ -152,12 +159,13 @@ Task<Result<Directory>> DirectoryWatch::EnterDirectory(const Tree& tree) {
 }
 
 // A link has several names during a rename, and after one whose node has died.
-Task<Result<std::string>> DirectoryWatch::LocateDirectory() {
+Task<Result<std::string>> DirectoryWatch::LocateDirectory(Request& request) {
   const locking::LinkState* link = services_.locks.FindLinkState(*directory_.claim);
   if (link != nullptr && link->is_delete_pending) co_return Fail(Status::kDeletePending);
   if (link == nullptr || link->names.size() <= 1) {
     co_return EscapeName(services_.handles.GetStoredPath(directory_));
   }
+  if (!co_await WaitForHandle(request)) co_return Fail(Status::kFileClosed);
   const HandleTable::Call call(services_.handles, directory_);
   DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount,
                                   GetJobKey(directory_));

@@ -42,11 +42,13 @@ class DirectoryWatch {
 
     // `on_waiting` runs at most once: when there is no event, and the watch is active on all nodes.
     // Without `get_options`, those of the directory's open apply.
+    // `wait_for_move` completes when no move of the directory's handle is in progress.
     Request(Scheduler& scheduler, std::size_t max_event_count, Callback on_waiting,
-            OptionsSource get_options = nullptr)
+            OptionsSource get_options = nullptr, Function<Task<>()> wait_for_move = nullptr)
         : max_event_count_(max_event_count),
           on_waiting_(std::move(on_waiting)),
           get_options_(std::move(get_options)),
+          wait_for_move_(std::move(wait_for_move)),
           wakeup_(scheduler) {}
 
     void Cancel() {
@@ -60,6 +62,7 @@ class DirectoryWatch {
     std::size_t max_event_count_;
     Callback on_waiting_;
     OptionsSource get_options_;
+    Function<Task<>()> wait_for_move_;
     WaitQueue wakeup_;
     bool is_cancelled_ = false;
   };
@@ -93,10 +96,11 @@ class DirectoryWatch {
   Task<Result<notification::Events>> RunRequest(Request& request);
   void StartWatch();
   Task<Result<TreePointer>> GetCurrentTree(Request& request);
+  Task<bool> WaitForHandle(Request& request);
   Task<bool> CanList(const Tree& tree);
   Task<Result<Directory>> EnterDirectory(const Tree& tree);
   notification::Events TakeEvents(std::size_t max_count, const Result<Directory>& directory);
-  Task<Result<std::string>> LocateDirectory();
+  Task<Result<std::string>> LocateDirectory(Request& request);
   void WakeRequests();
 
   Services services_;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/check.h"
 #include "file_store/entry_jobs.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/handles/handle_table.h"
@@ -189,6 +190,7 @@ void HandleTransfer::CompleteAdoption(Handle& handle) {
 }
 
 void HandleTransfer::DiscardHandle(Handle& handle) {
+  GODWIT_CHECK(handle.call_count == 0, "a call has started on an exported handle");
   descriptors_.RemoveDescriptor(handle);
   descriptors_.RemoveStream(handle);
   lost_writes_.RemoveHandle(handle);

@@ -83,7 +83,7 @@ Task<Result<notification::Events>> WaitForEvents(Exchange& exchange, files::Dire
         if (blocks_compound) return request.Cancel();
         exchange.send_interim_response();
       },
-      get_options);
+      get_options, [&] { return exchange.GetCoreSession().WaitWhileQuiesced(); });
   const ClientConnection::CancelScope cancel_scope(exchange.connection, exchange.header.message_id,
                                                    [&request] { request.Cancel(); });
   auto events = co_await watch.WaitForEvents(request);

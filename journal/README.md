@@ -146,6 +146,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The full size on separate machines](full-size-on-separate-machines.md)
 - [Figures of the first release](first-release-figures.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [What the fixes of 0.5.0 cost the office](cost-of-fixes.md)
 
 ## Testing
 

@@ -19,8 +19,11 @@ bool GuardValidator::PrepareGuard(const RecordKey& key, OrphanGuard& guard,
                             std::ranges::count(dead_nodes, buckets_.GetPreviousMaster(key)) != 0);
   std::vector<NodeId> unaware_masters;
   if (master != self_.id && !is_reported) {
-    if (!KnowsOwnBuckets(master)) return false;
-    if (std::ranges::count(anchors, buckets_.GetIncarnation(master)) == 0)
+    // The nodes that have not learned of a master's return take its successor for the master.
+    const bool has_returned = !buckets_.IsActive(master) &&
+                              buckets_.ListSuccessors(key, master, 1) == std::vector{self_.id};
+    if (!has_returned && !KnowsOwnBuckets(master)) return false;
+    if (has_returned || std::ranges::count(anchors, buckets_.GetIncarnation(master)) == 0)
       unaware_masters.push_back(master);
   }
   // An absent member that takes itself for the master can grant all that the bounds cover.

@@ -639,6 +639,26 @@ TEST_F(RestorationTest, EnforcementAfterAFailedLinkLastsAsLongAsTheReleaseTimeAl
     EXPECT_EQ(cluster->ChangeLock(*standby, id, kImmediateLock), Status::kLockNotGranted);
 }
 
+// The death follows the return at once, when the returned master is not yet active.
+TEST_F(RestorationTest, IdleHandlesSurviveACrashBesideAPausedRecoveryMaster) {
+  StartCluster(CreateCrashScenario());
+  const int master = ToInteger(cluster->daemons[0]->GetNode().GetView().recovery_master);
+  const int victim = (master + 1) % kNodeCount;
+  owner = cluster->Connect(victim);
+  for (int index = 0; index < kDocumentCount; ++index)
+    documents.push_back(OpenDocument(index, {.is_persistent = true}));
+  cluster->simulation.RunFor(4s);
+  cluster->daemons[master]->GetProcess().Pause();
+  cluster->simulation.RunFor(800ms);
+  cluster->Kill(victim);
+  cluster->simulation.RunFor(700ms);
+  ASSERT_EQ(cluster->daemons[victim]->GetHistory().death_time, kNever);
+  cluster->daemons[master]->GetProcess().Resume();
+  cluster->WaitForDeath(victim);
+  owner = cluster->Connect((master + 2) % kNodeCount);
+  for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
 // An expected failure; see journal/bugs/join-during-restoration-loses-handle.md.
 TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
   const auto crash_node = [this] {

@@ -324,6 +324,28 @@ def test_reverted_intent_log_repeats_no_cancelled_deletion(start_cluster, path, 
         assert (client.try_open(path, disposition=1) != Status.SUCCESS) == is_deleted_again
 
 
+@pytest.mark.parametrize("other_path", ["link", "plan:notes"])
+def test_cancellation_for_another_name_keeps_the_earlier_one(start_cluster, connect, other_path):
+    cluster = start_cluster(1)
+    directory, copy = get_cluster_directory(cluster) / "intent-logs", cluster.directory / "copy"
+    with connect(cluster) as session, session.open("data", "plan", "rwd", "rwd", "create") as file:
+        file.set_info(is_delete_pending=True)
+        shutil.copytree(directory, copy)
+        file.set_info(is_delete_pending=False)
+        file.write(0, b"saved")
+        file.link("link")
+    with contextlib.closing(RawClient(get_smb_address(cluster))) as client:
+        assert client.log_on(*get_credentials(cluster)) == Status.SUCCESS
+        assert client.connect_tree("data") == Status.SUCCESS
+        file_id = client.open_file(other_path, "rwd")
+        for is_pending in b"\1", b"\0":
+            assert client.set_info(file_id, DISPOSITION_INFORMATION, is_pending) == Status.SUCCESS
+        cluster.kill_node(0)
+    shutil.copytree(copy, directory, dirs_exist_ok=True)
+    cluster.start_node(0)
+    assert cluster.run_cli("get", "data/plan", "-").stdout == "saved"
+
+
 def test_replica_of_a_stopped_node_has_the_last_commit(start_cluster, connect):
     cluster = start_cluster(1)
     session, pid = connect(cluster), cluster.get_node_status(0)["pid"]

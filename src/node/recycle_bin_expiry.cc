@@ -196,14 +196,16 @@ Task<> RecycleBinExpiry::RemoveEmptyBin(const std::string& bin_path) {
     co_await UpdateIndex(bin_path, /*is_listed=*/true);
 }
 
-// A node of release 0.4.0 that died in a mkdir has left a directory that nobody can enter.
+// A node of release 0.4.0 that died in a mkdir has left a directory that nobody can enter. An
+// empty one stays incomplete, because only then does the next deletion adopt it.
 Task<> RecycleBinExpiry::RepairCopies(const std::string& bin_path, const std::string& path) {
-  for (const std::string& child_path : co_await ListDirectories(path)) {
-    const auto position = files::ParseRecycleBinPath(child_path.substr(bin_path.size()));
-    if (!position) continue;
-    if (position->level == files::RecycleBinPath::Level::kEntry)
-      std::ignore = co_await RepairDirectory(bin_path, child_path);
-    co_await RepairCopies(bin_path, child_path);
+  const auto position = files::ParseRecycleBinPath(path.substr(bin_path.size()));
+  if (!position) co_return;
+  const std::vector<files::ListEntry> entries = co_await ListEntries(path);
+  if (position->level == files::RecycleBinPath::Level::kEntry && !entries.empty())
+    std::ignore = co_await RepairDirectory(bin_path, path);
+  for (const files::ListEntry& entry : entries) {
+    if (IsDirectory(entry)) co_await RepairCopies(bin_path, JoinPath(path, entry.name));
   }
 }
 

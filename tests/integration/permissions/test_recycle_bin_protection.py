@@ -84,6 +84,21 @@ def test_damaged_bin_of_an_earlier_release_is_repaired(root_site):
     site.sessions["hanna"].rename(site.share, f"{date_path}/cad", "cad")
 
 
+def test_repair_leaves_an_empty_copy_to_the_next_deletion(root_site):
+    site = root_site
+    date_directory = site.directory / get_user_path("hanna") / "2100-01-01"
+    # The repair visits them in this order.
+    empty_copy, damaged_copy = date_directory / "cad", date_directory / "plans"
+    for copy in (empty_copy, damaged_copy):
+        copy.mkdir(parents=True, mode=0o600)
+    (damaged_copy / "plan").touch()
+    os.chown(date_directory.parent, UIDS["hanna"], GID)
+    site.cluster.run_cli("share", "refresh", site.share)
+    start_expiry(site, 7)
+    wait_until(lambda: damaged_copy.stat().st_mode & 0o777 != 0o600)
+    assert empty_copy.stat().st_mode & 0o777 == 0o600
+
+
 @pytest.mark.parametrize("path, is_volume", [("legal", False), ("legal", True), ("", False)])
 def test_bin_has_the_longest_period_of_its_shares(root_site, exit_stack, path, is_volume):
     site = root_site

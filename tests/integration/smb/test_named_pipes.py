@@ -21,7 +21,8 @@ BIND = encode_pdu(11, struct.pack(
     "<HHIIHH16sI16sI", 4280, 4280, 0, 1, 0, 1,
     uuid.UUID("4b324fc8-1670-01d3-1278-5a47bf6ee188").bytes_le, 3,
     uuid.UUID("8a885d04-1ceb-11c9-9fe8-08002b104860").bytes_le, 2))
-# NetrFileEnum at level 2, which asks every node.
+# NetrFileEnum at level 2, which asks every node. In the shared cluster, the disconnected handles
+# of other tests can make its answer exceed one read.
 LIST_FILES = encode_pdu(0, struct.pack("<IHH10I", 40, 0, 9, 0, 0, 0, 2, 2, 1, 0, 0, 0xFFFFFFFF, 0))
 
 
@@ -46,8 +47,8 @@ def start_read(client, file_id):
     return interim_response
 
 
-def test_read_waits_for_the_call_that_precedes_it(cluster, connect_smb):
-    client, file_id = open_pipe(connect_smb(cluster))
+def test_read_waits_for_the_call_that_precedes_it(fresh_cluster, connect_smb):
+    client, file_id = open_pipe(connect_smb(fresh_cluster))
     assert client.control_file(file_id, TRANSCEIVE, BIND)[1][2] == BIND_ACK
     client.send_request(Command.WRITE, encode_write(file_id, 0, LIST_FILES))
     client.send_request(Command.READ, encode_read(file_id, 4280))
@@ -79,8 +80,8 @@ def test_waiting_read_ends(cluster, connect_smb, command):
         Status.PIPE_BROKEN, Status.SUCCESS]
 
 
-def test_unread_message_is_shown_and_kept(cluster, connect_smb):
-    client, file_id = open_pipe(connect_smb(cluster))
+def test_unread_message_is_shown_and_kept(fresh_cluster, connect_smb):
+    client, file_id = open_pipe(connect_smb(fresh_cluster))
     assert client.control_file(file_id, PEEK) == (Status.SUCCESS, struct.pack("<4I", 3, 0, 0, 0))
     assert client.write_data(file_id, 0, BIND) == Status.SUCCESS
     flush = struct.pack("<H6x16s", 24, file_id)

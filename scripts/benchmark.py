@@ -63,12 +63,16 @@ class Suite(NamedTuple):
 QUARTER_OFFICE = ("office-peak --protocol smb --clients 7500 --handles 30000 --files 250000 "
                   "--hot-clients 200 --rate 37500")
 WHOLE_OFFICE = "office-peak --protocol smb --warmup 5"
+PAUSE_AT_PEAK = ("failover --protocol smb --fault pause --warmup 30 --duration 20 --clients 7500 "
+                 "--handles 30000 --files 250000 --hot-clients 200 --rate 30000")
 SUITES = {
     "headline": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 37500 --duration 3",
                       {"cold": f"{QUARTER_OFFICE} --warmup 12 --save-rate 25",
                        "warm": QUARTER_OFFICE}),
     "firm": Suite("tmpfs", "open-loop-echo --duration 3",
                   {"peak": WHOLE_OFFICE, "assembly": f"{WHOLE_OFFICE} --assembly-users 800"}),
+    "failure": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 30000 --duration 3",
+                     {"pause": PAUSE_AT_PEAK}),
 }
 
 
@@ -128,7 +132,10 @@ def summarize_target_results(report: Report, echo_report: Report) -> str:
     latencies = {f"{name}_ms": report["latency_ms"].get(name) for name in HEADLINE_OPERATIONS}
     latencies |= {result: report[name][result]
                   for name, result in CONCURRENT_RESULTS.items() if name in report}
-    latencies |= {name: report.get(name) for name in ("storage_call_ms", "generator_delay_ms")}
+    latencies |= {f"survivors_{phase}_ms": latency
+                  for phase, latency in report.get("survivor_latency_ms", {}).items()}
+    latencies |= {name: report.get(name) for name in (
+        "fault_to_reconnection_ms", "storage_call_ms", "generator_delay_ms")}
     fields = {
         "served_per_second": report["completed_per_second"],
         **{name: {"p50": latency["p50"], "p99": latency["p99"]}

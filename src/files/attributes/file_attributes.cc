@@ -167,6 +167,8 @@ Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate updat
   if (effects.is_partial || status == Status::kUnexpectedIoError)
     co_await reporter_.ReportAttributeUpdate(handle, update);
   if (status != Status::kSuccess) co_return status;
+  if (update.access_time || update.modification_time || ChangesStoredAttributes(update))
+    handle.has_unsynced_attributes = true;
   if (update.keeps_modification_time == false) {
     handle.fixed_modification_time.reset();
   } else if (fixed_time) {
@@ -258,6 +260,7 @@ Task<Status> FileAttributes::SetClientAttributes(Handle& handle,
   const Result<void> written = co_await attribute_jobs_.RunAttributeChange(
       handle,
       [&](const ExtendedAttributes& file) { return WriteClientAttributes(file, attributes); });
+  if (written) handle.has_unsynced_attributes = true;
   co_await reporter_.ReportModification(handle, notification::Filter::kExtendedAttributes);
   co_return written ? Status::kSuccess : written.error();
 }

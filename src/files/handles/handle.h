@@ -72,6 +72,8 @@ struct Handle : boost::intrusive::list_base_hook<> {
   bool is_bound_to_name : 1 = false;
   // Its client has changed data since its last flush or rename. The daemon may have synced that.
   bool has_unflushed_changes : 1 = false;
+  // Its client has changed times or attributes since its last flush. A move syncs them first.
+  bool has_unsynced_attributes : 1 = false;
   bool has_created_file : 1 = false;
   bool is_for_one_request : 1 = false;  // See OpenOptions. A move does not copy it either.
   // With both of these, its changes need no CacheOwners::PrepareChange.

@@ -151,6 +151,12 @@ Task<Status> HandleCloser::Close(Handle& handle, Interruption* interruption, boo
     }
   }
 
+  // With unsynced writes, the sync of SyncBeforeClose includes the attributes.
+  if (handle.has_unsynced_attributes && sync_status == Status::kSuccess && !handle.is_abandoned &&
+      !(handle.cached_descriptor && handle.cached_descriptor->IsDirty()) &&
+      !co_await IsBeingDeleted(handle)) {
+    sync_status = co_await syncer_.SyncAttributes(handle);
+  }
   if (handle.is_modified && sync_status == Status::kSuccess)
     sync_status = co_await SyncBeforeClose(handle);
 

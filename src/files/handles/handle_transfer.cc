@@ -36,7 +36,7 @@ constexpr bool HasFields(std::index_sequence<Indexes...> /*indexes*/) {
 template <typename Aggregate, std::size_t Count>
 constexpr bool kHasFieldCount = HasFields<Aggregate>(std::make_index_sequence<Count>()) &&
                                 !HasFields<Aggregate>(std::make_index_sequence<Count + 1>());
-static_assert(kHasFieldCount<Handle, 36> && kHasFieldCount<StreamState, 7>,
+static_assert(kHasFieldCount<Handle, 37> && kHasFieldCount<StreamState, 7>,
               "a new field must move in ExportHandle and ImportHandle, or say why it need not");
 
 }  // namespace
@@ -52,6 +52,9 @@ bool HandleTransfer::PrepareExport(Handle& handle) {
     locks_.GetBackgroundTasks().Spawn([](Task<Status> sync) -> Task<> {
       std::ignore = co_await std::move(sync);
     }(syncer_.SyncStream(handle)));
+  }
+  if (handle.call_count == 0 && handle.has_unsynced_attributes && !handle.is_closing) {
+    locks_.GetBackgroundTasks().Spawn(syncer_.SyncAttributesBeforeMove(handle));
   }
   if (handle.call_count > 0) return false;
   // The release of an idle claim would start a call later, while the handle can be discarded.

@@ -75,6 +75,27 @@ Task<Status> HandleSyncer::SyncThroughNewDescriptor(Handle& handle) {
   co_return co_await SyncAllWrites(handle, std::move(location->descriptor));
 }
 
+Task<Status> HandleSyncer::SyncAttributes(Handle& handle) {
+  handle.has_unsynced_attributes = false;
+  if (handle.is_special_file) co_return Status::kSuccess;  // No descriptor of it can be synced.
+  if (!handle.is_directory && GetOpenMode(GetAccessClasses(handle.access)) != OpenMode::kPath)
+    co_return co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
+  DescriptorBudget::Permit permit(budget_, Location::kDescriptorCount, GetJobKey(handle));
+  co_await permit.Acquire();
+  auto location = co_await locator_.FindLink(handle, OpenMode::kRead);
+  if (location) co_return co_await SyncAllWrites(handle, std::move(location->descriptor));
+  // A handle without data access does not prevent its file's deletion or replacement.
+  co_return location.error() == Status::kObjectNameNotFound ? Status::kSuccess : location.error();
+}
+
+Task<> HandleSyncer::SyncAttributesBeforeMove(Handle& handle) {
+  const HandleTable::Call call(handles_, handle);
+  const Status status = co_await SyncAttributes(handle);
+  if (status == Status::kSuccess) co_return;
+  handle.is_modified = true;
+  if (handle.sync_status == Status::kSuccess) handle.sync_status = status;
+}
+
 Task<Status> HandleSyncer::Flush(Handle& handle) {
   if (!HasAny(GetAccessClasses(GetDataAccess(handle)), locking::Access::kWrite))
     co_return Status::kAccessDenied;
@@ -89,7 +110,8 @@ Task<Status> HandleSyncer::Flush(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
   // A flush also covers what other handles wrote, and the names in a directory.
   const bool had_changes = handle.has_unflushed_changes;
-  handle.has_unflushed_changes = false;
+  const bool had_attribute_changes = handle.has_unsynced_attributes;
+  handle.has_unflushed_changes = handle.has_unsynced_attributes = false;
   Status status = Status::kSuccess;
   if (handle.is_directory) status = co_await SyncThroughNewDescriptor(handle);
   if (status == Status::kSuccess)
@@ -98,6 +120,7 @@ Task<Status> HandleSyncer::Flush(Handle& handle) {
   if (status == Status::kSuccess) status = co_await replaced_files_.CheckFileIsNamed(handle);
   if (status == Status::kSuccess) status = lost_writes_.GetStatus(GetFileKey(handle));
   if (status != Status::kSuccess && had_changes) handle.has_unflushed_changes = true;
+  if (status != Status::kSuccess && had_attribute_changes) handle.has_unsynced_attributes = true;
   co_return status;
 }
 

@@ -41,6 +41,10 @@ class HandleSyncer {
   // closing the handle.
   Task<Status> SyncHandle(Handle& handle, bool is_forced = false);
   Task<Status> SyncStream(Handle& handle);
+  // Syncs the handle's changes of times and attributes. Requires the same as SyncHandle.
+  Task<Status> SyncAttributes(Handle& handle);
+  // A failure becomes the handle's `sync_status`, which its close reports.
+  Task<> SyncAttributesBeforeMove(Handle& handle);
 
   // Makes the data of the handle's file durable, whichever handle wrote it, before the file gets a
   // new name. `file` is readable or writable. Fails while any handle of the file has lost writes.

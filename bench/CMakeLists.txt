@@ -44,6 +44,7 @@ godwit_add_executable(godwit-bench
     workloads/office_peak.cc
     workloads/overload.cc
     workloads/persistent.cc
+    workloads/record_updates.cc
     workloads/replay.cc
     workloads/rolling_restart.cc
     workloads/save_storm.cc

@@ -56,6 +56,15 @@ constexpr Parameter kConcurrentSaveRate{"--save-rate", &Options::saves_per_secon
                                         "Saves per second by further clients, as in save-storm"};
 constexpr Parameter kAssemblyUsers{"--assembly-users", &Options::assembly_user_count, 0, 1'000'000,
                                    "Further clients, which run assembly-storm after the warm-up"};
+constexpr Parameter kUpdateRate{"--rate", &Options::requests_per_second, 1, kMaxCount,
+                                "Updates per second, in total"};
+constexpr Parameter kConcurrentUpdateRate{
+    "--update-rate", &Options::updates_per_second, 0, 100'000,
+    "Updates per second by further clients, as in record-updates"};
+constexpr Parameter kFileRecords{"--records", &Options::record_count, 1, kMaxCount,
+                                 "Records per file"};
+constexpr Parameter kHotPercent{"--hot-percent", &Options::hot_percent, 0, 100,
+                                "Percentage of the updates that choose their file's first record"};
 constexpr Parameter kNeighborClients{"--neighbor-clients", &Options::neighbor_client_count, 1, 1000,
                                      "The neighbor's connections"};
 constexpr Parameter kNeighborFiles{"--neighbor-files", &Options::neighbor_file_count, 1, kMaxCount,
@@ -79,7 +88,8 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
   const Defaults office = {{kClients, 30'000},  {kHandles, 120'000}, {kRate, 150'000},
                            {kFiles, 1'000'000}, {kFileSize, 4096},   {kHotClients, 800}};
   auto office_peak = office;
-  office_peak.insert(office_peak.end(), {{kConcurrentSaveRate, 0}, {kAssemblyUsers, 0}});
+  office_peak.insert(office_peak.end(),
+                     {{kConcurrentSaveRate, 0}, {kAssemblyUsers, 0}, {kConcurrentUpdateRate, 0}});
   auto recovery = office;
   recovery.emplace_back(kRecords, 2'000'000);
   auto noisy_neighbor = office;
@@ -118,6 +128,11 @@ std::vector<WorkloadDefinition> GetWorkloadDefinitions() {
         {kFileSize, kSavedDocumentSize}}},
       {"shared-database", "Clients run SQLite's lock protocol on one file", MakeSharedDatabase,
        {{kClients, 800}, {kRate, 100'000}, {kWriters, 4}, {kFileSize, 16 * kMebibyte}}},
+      {"record-updates", "Clients lock, read, write and unlock the records of shared files",
+       MakeRecordUpdates,
+       {{kClients, kDatabaseClientCount}, {kUpdateRate, 2500}, {kFiles, 1},
+        {kFileRecords, kDatabaseRecordCount}, {kRequestSize, kDatabaseRecordSize},
+        {kHotPercent, kHotRecordPercent}}},
       {"bulk-io", "Sequential writes, then reads", MakeBulkIo,
        {{kClients, 1}, {kFileSize, 256 * kMebibyte}, {kRequestSize, kMebibyte}, {kQueueDepth, 4}}},
       {"persistent", "Clients commit small transactions", MakePersistent, {{kClients, 256}}},
@@ -237,7 +252,8 @@ void AddWorkloadCommand(CLI::App& run, const WorkloadDefinition& workload, Comma
   } else if (is_failure || is_save_storm || IsWorkload(workload.command, MakeOfficePeak)) {
     AddTreeOption(command, result, /*is_always_deep=*/is_save_storm);
   }
-  if (IsWorkload(workload.command, MakeSharedDatabase)) {
+  if (IsWorkload(workload.command, MakeSharedDatabase) ||
+      IsWorkload(workload.command, MakeRecordUpdates)) {
     command.add_flag("--one-node", result.options.uses_one_node,
                      "Connect all of the database's clients to the first node");
   }

@@ -33,7 +33,8 @@ OMITTED_FIELDS = {
     "offered_requests_per_second", "open_not_found_percent", "request_count", "send_delay_ms",
     "status_counts"}
 # Of a workload that runs beside `office-peak`: its field in the report, and its main result.
-CONCURRENT_RESULTS = {"saves": "save_time_ms", "assembly": "load_time_ms"}
+CONCURRENT_RESULTS = {"saves": "save_time_ms", "assembly": "load_time_ms",
+                      "updates": "grant_time_ms"}
 HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
@@ -69,6 +70,12 @@ SUITES = {
     "headline": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 37500 --duration 3",
                       {"cold": f"{QUARTER_OFFICE} --warmup 12 --save-rate 25",
                        "warm": QUARTER_OFFICE}),
+    "hot-file": Suite(
+        "slow", "open-loop-echo --clients 200 --servers 6 --rate 10000 --duration 2",
+        {"alone": "record-updates --protocol smb --warmup 2 --duration 8",
+         "databases": "record-updates --protocol smb --clients 1600 --files 4 --rate 10000 "
+                      "--warmup 2 --duration 8",
+         "office": f"{QUARTER_OFFICE} --warmup 25 --update-rate 2500"}),
     "firm": Suite("tmpfs", "open-loop-echo --duration 3",
                   {"peak": WHOLE_OFFICE, "assembly": f"{WHOLE_OFFICE} --assembly-users 800"}),
     "failure": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 30000 --duration 3",
@@ -130,8 +137,8 @@ def summarize_target_results(report: Report, echo_report: Report) -> str:
     """Returns the figures that the targets name, with p50/p99 for a latency, and keeps zeros."""
     parts = [report, *(report[name] for name in CONCURRENT_RESULTS if name in report)]
     latencies = {f"{name}_ms": report["latency_ms"].get(name) for name in HEADLINE_OPERATIONS}
-    latencies |= {result: report[name][result]
-                  for name, result in CONCURRENT_RESULTS.items() if name in report}
+    latencies |= {result: report.get(name, report).get(result)
+                  for name, result in CONCURRENT_RESULTS.items()}
     latencies |= {f"survivors_{phase}_ms": latency
                   for phase, latency in report.get("survivor_latency_ms", {}).items()}
     latencies |= {name: report.get(name) for name in (

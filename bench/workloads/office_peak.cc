@@ -388,6 +388,18 @@ std::vector<ConcurrentWorkload> MakeConcurrentWorkloads(const WorkloadOptions& o
                                                         .warmup_duration = options.warmup_duration,
                                                         .duration = options.duration / 2})});
   }
+  if (options.updates_per_second > 0) {
+    workloads.push_back(
+        {"updates", MakeRecordUpdates({.client_count = kDatabaseClientCount,
+                                       .file_count = 1,
+                                       .request_size = kDatabaseRecordSize,
+                                       .requests_per_second = options.updates_per_second,
+                                       .record_count = kDatabaseRecordCount,
+                                       .hot_percent = kHotRecordPercent,
+                                       .seed = options.seed,
+                                       .warmup_duration = options.warmup_duration,
+                                       .duration = options.duration})});
+  }
   if (options.noise != Noise::kNone) workloads.push_back({"neighbor", MakeNoise(options)});
   return workloads;
 }

@@ -31,6 +31,8 @@ struct WorkloadOptions {
   std::uint32_t writer_count = 0;
   std::uint32_t saves_per_second = 0;     // Beside office-peak.
   std::uint32_t assembly_user_count = 0;  // Beside office-peak.
+  std::uint32_t updates_per_second = 0;   // Beside office-peak.
+  std::uint32_t hot_percent = 0;
   std::uint32_t neighbor_client_count = 0;
   std::uint32_t neighbor_file_count = 0;
   std::uint32_t node_count = 1;  // That the clients use. It is no parameter.

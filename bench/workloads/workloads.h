@@ -21,6 +21,7 @@ std::unique_ptr<Workload> MakeAssemblyStorm(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeFirstListing(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeSaveStorm(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeSharedDatabase(const WorkloadOptions& options);
+std::unique_ptr<Workload> MakeRecordUpdates(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakeBulkIo(const WorkloadOptions& options);
 std::unique_ptr<Workload> MakePersistent(const WorkloadOptions& options);
 // The office, and the user who runs beside it.
@@ -35,10 +36,15 @@ std::unique_ptr<Workload> MakeHold(std::uint32_t record_count, std::uint32_t nod
 std::unique_ptr<Workload> MakeLogonStorm(const WorkloadOptions& options, std::uint32_t node_stride,
                                          Callback inject_fault);
 
-// The defaults of assembly-storm and save-storm, which also apply when they run beside office-peak.
+// The defaults of assembly-storm, save-storm and record-updates, which also apply when they run
+// beside office-peak.
 inline constexpr std::uint32_t kAssemblyPartCount = 300;
 inline constexpr std::uint32_t kAssemblyPartSize = 16 << 10;
 inline constexpr std::uint32_t kSavedDocumentSize = 64 << 10;
+inline constexpr std::uint32_t kDatabaseClientCount = 200;
+inline constexpr std::uint32_t kDatabaseRecordCount = 1024;
+inline constexpr std::uint32_t kDatabaseRecordSize = 512;
+inline constexpr std::uint32_t kHotRecordPercent = 4;
 
 // It runs at the same time as office-peak, with its own clients and files.
 struct ConcurrentWorkload {
@@ -46,7 +52,8 @@ struct ConcurrentWorkload {
   std::unique_ptr<Workload> workload;
 };
 
-// Returns those that `saves_per_second`, `assembly_user_count` and `noise` of `options` ask for.
+// Returns those that `saves_per_second`, `assembly_user_count`, `updates_per_second` and `noise` of
+// `options` ask for.
 std::vector<ConcurrentWorkload> MakeConcurrentWorkloads(const WorkloadOptions& options);
 
 // Makes SIGTERM and SIGINT end the workload of MakeHold, which otherwise runs forever.

@@ -83,6 +83,8 @@ WORKLOADS = {
                    "open close read write flush stat list delete rename", "saves_per_second"),
     "shared-database": ("--clients 6 --writers 2 --rate 3000 --file-size 65536",
                         "open close lock unlock read write", "unrelated_latency_ms"),
+    "record-updates": ("--clients 6 --files 2 --records 4 --rate 300", "lock read write unlock",
+                       "grant_time_ms"),
     "persistent": ("--clients 6", "commit get", "commits_per_second"),
     "echo": ("--clients 6 --servers 2", "echo", "requests_per_second"),
     "open-loop-echo": ("--clients 6 --servers 2 --rate 2000", "echo", "requests_per_second"),
@@ -160,6 +162,15 @@ def test_saves_and_assembly_loads_run_beside_the_office(cluster, protocol):
     assert saves["save_time_ms"]["max"] > saves["latency_ms"]["rename"]["p50"]
     assert assembly["request_count"] == 2 * 300 * 2
     assert assembly["load_time_ms"]["max"] > 100 * assembly["latency_ms"]["open"]["p50"]
+
+
+def test_record_updates_run_beside_the_office(cluster, protocol):
+    options = "--update-rate 100 --warmup 0.2 --duration 1"
+    updates = get_report(cluster, "run", *SMALL_OFFICE.split(), *options.split(),
+                         *protocol)["updates"]
+    assert set(updates["latency_ms"]) == {"lock", "read", "write", "unlock"}
+    assert (updates["violation_count"], updates["unchecked_count"]) == (0, 0)
+    assert updates["update_time_ms"]["max"] > updates["grant_time_ms"]["max"]
 
 
 def test_an_error_in_a_concurrent_workload_fails_the_run(start_slow_cluster):

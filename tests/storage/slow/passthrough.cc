@@ -21,6 +21,9 @@ constexpr std::size_t kPageSize = 4096;
 // One reply to READDIR has at most this size, and a short one at least the size of any entry.
 constexpr std::size_t kMaxListingSize = 32 << 10;
 constexpr std::size_t kShortListingSize = 512;
+// Without the second flag the kernel serializes all nodes' writes to a file, which separate mounts
+// do not.
+constexpr std::uint32_t kFileOpenFlags = FOPEN_DIRECT_IO | FOPEN_PARALLEL_DIRECT_WRITES;
 
 Reply FailWithErrno() { return tl::unexpected(errno); }
 
@@ -166,7 +169,7 @@ class Call {
       if (!UniqueDescriptor(openat(node_, name_, flags)).IsOpen()) return FailWithErrno();
     }
     const Reply entry = opens_existing_file ? LookUpEntry() : FinishCreation(result);
-    return entry ? *entry + Encode(fuse_open_out{.open_flags = FOPEN_DIRECT_IO}) : entry;
+    return entry ? *entry + Encode(fuse_open_out{.open_flags = kFileOpenFlags}) : entry;
   }
 
   Reply LinkFile(const fuse_link_in& arguments) {
@@ -285,7 +288,7 @@ Reply ExecuteRequest(InodeTable& inodes, const Request& request, bool is_short) 
     case FUSE_INIT:
       return EncodeInitReply();
     case FUSE_OPEN:
-      return Encode(fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
+      return Encode(fuse_open_out{.open_flags = kFileOpenFlags});
     case FUSE_OPENDIR:
       return Encode(fuse_open_out{});
     // Open files have no state here, and the backing file system need not survive a crash.

@@ -73,4 +73,24 @@ bool OrphanExclusion::HasConflict(const locking::Scope& scope) const {
                              [&](locking::RangeLock lock) { return scope.HasRangeConflict(lock); });
 }
 
+void GuardSummary::AddGuard(const OrphanGuard& guard, bool is_enforced) {
+  scope.AddOpen(guard.mode);
+  scope.caching = scope.caching | guard.caching;
+  if (is_enforced) {
+    enforced_scope.AddOpen(guard.mode);
+    enforced_scope.caching = enforced_scope.caching | (guard.caching & locking::Caching::kWrite);
+  }
+  may_await_validation |= guard.validation.has_value();
+  if (guard.locks.empty()) return;
+  const auto position = std::ranges::lower_bound(ids_with_locks, guard.id);
+  if (position == ids_with_locks.end() || *position != guard.id)
+    ids_with_locks.insert(position, guard.id);
+}
+
+bool GuardSummary::MayConflict(Record& record) const {
+  return OrphanExclusion{scope.mode}.HasConflict(record) ||
+         OrphanExclusion::ForCaching(scope.caching).HasConflict(record) ||
+         OrphanExclusion::ForCaching(scope.caching - locking::Caching::kWrite).HasConflict(record);
+}
+
 }  // namespace godwit::records

@@ -49,4 +49,18 @@ struct OrphanExclusion {
   std::span<const locking::RangeLock> locks;
 };
 
+// The union of one file's guards, so that an operation which conflicts with none visits none. It
+// stays an upper bound when a guard ends or loses something, but a guard that gains anything must
+// be added again.
+struct GuardSummary {
+  void AddGuard(const OrphanGuard& guard, bool is_enforced);
+  // Returns false if no guard's share mode or caching conflicts with `record`.
+  bool MayConflict(Record& record) const;
+
+  locking::Scope scope;           // Without the locks.
+  locking::Scope enforced_scope;  // Of the enforced guards, also without read and handle caching.
+  bool may_await_validation = false;
+  std::vector<std::uint64_t> ids_with_locks;  // Sorted.
+};
+
 }  // namespace godwit::records

@@ -23,12 +23,16 @@ locking::Scope GetRequestScope(const locking::RangeRequest& request) {
   return scope;
 }
 
-// Returns the caching of a new lease that would end one of `guards`.
-Caching GetExcludedCaching(const auto& guards) {
-  const auto caches_writes = [](const auto& item) {
-    return HasAny(item.second.caching, Caching::kWrite);
-  };
-  return std::ranges::any_of(guards, caches_writes) ? Caching::kAll : Caching::kWrite;
+// Returns true if a guard with `mode` and `caching` must have no copy when `open` is executed.
+bool IsOutdatedByOpen(locking::ShareMode mode, Caching caching, const wire::Operation& open) {
+  const locking::Scope scope = GetScope(open);
+  return open.open().is_replacing() || OrphanExclusion{mode}.HasConflict(scope) ||
+         OrphanExclusion::ForCaching(caching & Caching::kWrite).HasConflict(scope);
+}
+
+bool NeedsUnlink(const Record& record) {
+  return std::ranges::any_of(record.table.GetOpens().GetLinkStates(),
+                             &locking::LinkState::NeedsUnlink);
 }
 
 wire::OperationResult MakeResult(Status status) {
@@ -67,6 +71,7 @@ void OrphanGuards::EnforceGuard(const RecordKey& key, std::uint64_t id, Time enf
   if (entry == nullptr) return;
   entry->enforcement_end = std::max(entry->enforcement_end, enforcement_end);
   if (!std::exchange(entry->is_enforced, true)) AddBarriers(key, *entry);
+  files_.at(key).summary.AddGuard(*entry, /*is_enforced=*/true);
   ScheduleExpiry(entry->enforcement_end);
 }
 
@@ -103,13 +108,13 @@ bool OrphanGuards::MustWait(const RecordKey& key, Record& record,
   if (Entries* entries = ExamineRecord(key, record)) {
     // InterceptOperation refuses an open.
     if (HasEnforcedConflict(*entries, operation)) return !operation.has_open();
-    if (IsRestoration(operation) && std::ranges::any_of(*entries, [](const auto& item) {
-          return item.second.validation.has_value();
-        })) {
+    const auto awaits_validation = [](const Entry* entry) { return entry->validation.has_value(); };
+    if (IsRestoration(operation) && entries->summary.may_await_validation &&
+        std::ranges::any_of(ListGuards(*entries), awaits_validation)) {
       return true;
     }
-    for (auto& [id, entry] : *entries) {
-      if (!entry.holders.empty() && OutdatesCopies(entry, operation)) WithdrawCopies(key, entry);
+    for (Entry* entry : ListAffectedGuards(*entries, operation)) {
+      if (!entry->holders.empty() && OutdatesCopies(*entry, operation)) WithdrawCopies(key, *entry);
     }
   }
   // A waiter that is about to be granted can already have its lock, from a hand-off.
@@ -159,9 +164,16 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
       location_master_.HasBound(key)) {
     return std::nullopt;
   }
+  // A new lease must not end a guard.
+  const auto caches_writes = [](const Entry* entry) {
+    return HasAny(entry->caching, Caching::kWrite);
+  };
+  const bool has_write_caching = HasAny(entries->summary.scope.caching, Caching::kWrite) &&
+                                 std::ranges::any_of(ListGuards(*entries), caches_writes);
   wire::Operation reduced = operation;
-  reduced.mutable_acquire_caching()->set_caching(ToInteger(
-      static_cast<Caching>(operation.acquire_caching().caching()) - GetExcludedCaching(*entries)));
+  reduced.mutable_acquire_caching()->set_caching(
+      ToInteger(static_cast<Caching>(operation.acquire_caching().caching()) -
+                (has_write_caching ? Caching::kAll : Caching::kWrite)));
   return data_master_.ExecuteOperation(key, record, reduced);
 }
 
@@ -211,9 +223,9 @@ void OrphanGuards::PrepareWaiter(const RecordKey& key, const locking::RangeReque
   const auto file = files_.find(key);
   if (file == files_.end()) return;
   const locking::Scope scope = GetRequestScope(waiter);
-  for (auto& [id, entry] : file->second) {
-    if (!entry.is_enforced && OrphanExclusion{.locks = entry.locks}.HasConflict(scope))
-      WithdrawCopies(key, entry);
+  for (Entry* entry : ListGuardsWithLocks(file->second)) {
+    if (!entry->is_enforced && OrphanExclusion{.locks = entry->locks}.HasConflict(scope))
+      WithdrawCopies(key, *entry);
   }
 }
 
@@ -338,6 +350,7 @@ void OrphanGuards::MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard g
     // Only the previous master reports read caching.
     if (entry.caching == Caching::kNone && !HasAny(reported.caching, Caching::kWrite))
       entry.caching = reported.caching;
+    files_.at(key).summary.AddGuard(entry, entry.is_enforced);
     return ExamineGuard(key, entry.id);
   }
   if (location_master_.FindUser(key)) return WithdrawCopies(key, reported);
@@ -378,7 +391,9 @@ void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
   ScheduleExpiry(entry.is_enforced ? entry.enforcement_end : entry.expiry_time);
   AddBarriers(key, entry);
   if (!entry.holders.empty() && HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);
-  files_[key].emplace(id, std::move(entry));
+  Entries& entries = files_[key];
+  entries.summary.AddGuard(entry, entry.is_enforced);
+  entries.emplace(id, std::move(entry));
   // An implied record loses an entry with its claim, before the operation that removes it.
   ExamineGuard(key, id);
 }
@@ -434,12 +449,50 @@ bool OrphanGuards::HasConflictingWaiter(const RecordKey& key, const Entry& entry
          });
 }
 
-bool OrphanGuards::OutdatesCopies(const Entry& entry, const wire::Operation& operation) {
-  if (operation.has_open()) {
-    const locking::Scope scope = GetScope(operation);
-    return operation.open().is_replacing() || OrphanExclusion{entry.mode}.HasConflict(scope) ||
-           OrphanExclusion::ForCaching(entry.caching & Caching::kWrite).HasConflict(scope);
+std::vector<OrphanGuards::Entry*> OrphanGuards::ListGuards(Entries& entries) {
+  environment_.counters.Increment("durable.guard_visits", entries.size());
+  entries.summary = {};
+  std::vector<Entry*> guards;
+  guards.reserve(entries.size());
+  for (auto& [id, entry] : entries) {
+    entries.summary.AddGuard(entry, entry.is_enforced);
+    guards.push_back(&entry);
   }
+  return guards;
+}
+
+std::vector<OrphanGuards::Entry*> OrphanGuards::ListGuardsWithLocks(Entries& entries) {
+  std::vector<Entry*> guards;
+  std::erase_if(entries.summary.ids_with_locks, [&](std::uint64_t id) {
+    const auto entry = entries.find(id);
+    if (entry != entries.end()) guards.push_back(&entry->second);
+    return entry == entries.end();
+  });
+  return guards;
+}
+
+std::vector<OrphanGuards::Entry*> OrphanGuards::ListAffectedGuards(
+    Entries& entries, const wire::Operation& operation) {
+  if (operation.has_acquire()) return ListGuardsWithLocks(entries);
+  const locking::Scope& scope = entries.summary.scope;
+  const auto& adopted_ids = operation.acquire_caching().orphan_ids();
+  if (operation.has_update_link() ||
+      (operation.has_open() && IsOutdatedByOpen(scope.mode, scope.caching, operation)) ||
+      (!adopted_ids.empty() && HasAny(scope.caching, Caching::kWrite))) {
+    return ListGuards(entries);
+  }
+  std::vector<Entry*> guards;
+  const auto add_guard = [&](std::uint64_t id) {
+    if (const auto entry = entries.find(id); entry != entries.end())
+      guards.push_back(&entry->second);
+  };
+  std::ranges::for_each(adopted_ids, add_guard);
+  add_guard(operation.adopt().orphan_id());
+  return guards;
+}
+
+bool OrphanGuards::OutdatesCopies(const Entry& entry, const wire::Operation& operation) {
+  if (operation.has_open()) return IsOutdatedByOpen(entry.mode, entry.caching, operation);
   if (operation.has_acquire()) {
     return !entry.is_enforced && OrphanExclusion{.locks = entry.locks}.HasConflict(
                                      GetRequestScope(Decode(operation.acquire())));
@@ -496,12 +549,12 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
   if (file == files_.end()) return nullptr;
   CountBulkStep();
   Entries& entries = file->second;
-  for (auto next = entries.begin(); next != entries.end();) {
-    Entry& entry = next++->second;
-    if (!ApplyConflicts(record, entry)) continue;
+  const bool may_affect_all = NeedsUnlink(record) || entries.summary.MayConflict(record);
+  for (Entry* entry : may_affect_all ? ListGuards(entries) : ListGuardsWithLocks(entries)) {
+    if (!ApplyConflicts(record, *entry)) continue;
     environment_.counters.Increment("durable.lost.conflict");
-    EndGuard(key, entry);
-    entries.erase(std::uint64_t{entry.id});
+    EndGuard(key, *entry);
+    entries.erase(std::uint64_t{entry->id});
   }
   if (!entries.empty()) return &entries;
   files_.erase(file);
@@ -516,10 +569,7 @@ void OrphanGuards::ExamineGuard(const RecordKey& key, std::uint64_t id) {
 }
 
 bool OrphanGuards::ApplyConflicts(Record& record, Entry& entry) {
-  if (std::ranges::any_of(record.table.GetOpens().GetLinkStates(),
-                          &locking::LinkState::NeedsUnlink)) {
-    return true;
-  }
+  if (NeedsUnlink(record)) return true;
   if (OrphanExclusion::ForCaching(entry.caching).HasConflict(record)) {
     // The client's cached writes cannot be sent after another client has opened the file.
     if (HasAny(entry.caching, Caching::kWrite)) return true;
@@ -543,15 +593,15 @@ bool OrphanGuards::ConflictsWithEnforcedGuard(const Entries& entries, const Entr
   });
 }
 
-bool OrphanGuards::HasEnforcedConflict(const Entries& entries, const wire::Operation& operation) {
-  return std::ranges::any_of(entries, [&](const auto& item) {
-    const Entry& entry = item.second;
-    if (!entry.is_enforced) return false;
-    const locking::Scope scope{
-        .mode = entry.mode, .has_open = true, .caching = entry.caching & Caching::kWrite};
+bool OrphanGuards::HasEnforcedConflict(Entries& entries, const wire::Operation& operation) {
+  const auto has_conflict = [&] {
     // The restoration learns the state of the link, so an open need not pass that on.
-    return HasBoundConflict(scope, operation, locking::OpenTable());
-  });
+    const locking::Scope& scope = entries.summary.enforced_scope;
+    return scope.has_open && HasBoundConflict(scope, operation, locking::OpenTable());
+  };
+  if (!has_conflict()) return false;
+  ListGuards(entries);  // The summary is now exact.
+  return has_conflict();
 }
 
 void OrphanGuards::ScheduleExpiry(Time time) {

@@ -113,7 +113,9 @@ class OrphanGuards {
     // Those that have been sent or have reported one, and have not been absent since.
     std::vector<NodeId> copied_nodes;
   };
-  using Entries = std::map<std::uint64_t, Entry>;
+  struct Entries : std::map<std::uint64_t, Entry> {
+    GuardSummary summary;
+  };
 
   Entry* FindEntry(const RecordKey& key, std::uint64_t id);
   // The guard can end inside this call.
@@ -128,6 +130,11 @@ class OrphanGuards {
   void WithdrawCopies(const RecordKey& key, Entry& entry);
   // Returns true if a waiter could end the guard without any further operation.
   bool HasConflictingWaiter(const RecordKey& key, const Entry& entry) const;
+  // Also makes their summary exact.
+  std::vector<Entry*> ListGuards(Entries& entries);
+  static std::vector<Entry*> ListGuardsWithLocks(Entries& entries);
+  // Returns at least those for which OutdatesCopies is true.
+  std::vector<Entry*> ListAffectedGuards(Entries& entries, const wire::Operation& operation);
   // Returns true if the guard must have no copy when `operation` is executed.
   static bool OutdatesCopies(const Entry& entry, const wire::Operation& operation);
   // Ends the guards, and removes the barriers, that would block a waiter to which the dead node has
@@ -144,7 +151,7 @@ class OrphanGuards {
   static bool ApplyConflicts(Record& record, Entry& entry);
   // Returns true if the orphan of `entry` conflicts with another one that is enforced.
   static bool ConflictsWithEnforcedGuard(const Entries& entries, const Entry& entry);
-  static bool HasEnforcedConflict(const Entries& entries, const wire::Operation& operation);
+  bool HasEnforcedConflict(Entries& entries, const wire::Operation& operation);
   wire::OperationResult RestoreHandle(const RecordKey& key, Record& record, Entries* entries,
                                       const wire::Operation::Adopt& adopt);
   void ScheduleExpiry(Time time);

@@ -20,7 +20,8 @@ void CachingClaim::SubmitRequest(Caching caching, std::uint64_t file_size,
     claim_ = &claims_.AddHandle(key_);
     claim_->open.link = locking::kCachingLink;
   }
-  is_request_pending_ = true;
+  ++pending_request_count_;
+  is_adopting_ = adopted != nullptr;
   acceptable_ = adopted != nullptr ? Caching::kNone : caching;
   wire::Operation operation;
   wire::Operation::Caching& request = *operation.mutable_acquire_caching();
@@ -37,11 +38,11 @@ void CachingClaim::SubmitRequest(Caching caching, std::uint64_t file_size,
   router_.Submit(key_, std::move(operation),
                  [this, handler = std::move(handler)](const wire::OperationResult& result) mutable {
                    const auto granted = static_cast<Caching>(result.caching());
-                   is_request_pending_ = false;
+                   if (--pending_request_count_ == 0) ++round_count_;
                    claim_->open.caching = claim_->open.caching | granted;
                    claim_->SetOpenGranted(claim_->open.caching != Caching::kNone);
                    available_ = available_ | (granted & acceptable_);
-                   RemoveUnusedClaim();
+                   if (!IsRequestPending()) RemoveUnusedClaim();
                    handler(result);
                  });
 }
@@ -56,7 +57,7 @@ void CachingClaim::Retain(Caching retained) {
   if (!HasAny(retained, Caching::kRead) && claim_ != nullptr) claim_->EndGuard();
   available_ = available_ & retained;
   // A reduction that followed the request would also remove what that is about to add.
-  if (is_request_pending_ || claim_ == nullptr || HasAll(retained, claim_->open.caching)) return;
+  if (IsRequestPending() || claim_ == nullptr || HasAll(retained, claim_->open.caching)) return;
   claim_->open.caching = claim_->open.caching & retained;
   wire::Operation operation;
   operation.mutable_reduce_caching()->set_id(ToInteger(claim_->open.id));

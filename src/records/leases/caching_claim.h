@@ -32,12 +32,20 @@ class CachingClaim {
   HandleClaim* FindReadClaim() const {
     return HasAny(available_, Caching::kRead) ? claim_ : nullptr;
   }
-  bool IsRequestPending() const { return is_request_pending_; }
+  bool IsRequestPending() const { return pending_request_count_ > 0; }
+  // Counts how often the last pending request has completed.
+  std::uint32_t GetRoundCount() const { return round_count_; }
+  // Adoptions share a round trip. One joins those that are pending only if it has waited for a
+  // whole round since it read `round_count`, so that they cannot keep Retain from taking effect.
+  bool CanRequestAdoption(std::uint32_t round_count) const {
+    return !IsRequestPending() || (is_adopting_ && round_count != round_count_);
+  }
 
   // Asks the data master for `caching`. `handler` can run inside this call, and may destroy this
   // object. Requires: no request is pending.
   void Request(Caching caching, std::uint64_t file_size, ResultHandler handler);
-  // Does the same for another node's lease, and makes nothing available to others.
+  // Does the same for another node's lease, and makes nothing available to others. Requires:
+  // CanRequestAdoption.
   void RequestAdoption(Caching caching, const AdoptedHandles& handles, ResultHandler handler);
 
   // Makes `revoked` unavailable. This includes the result of a pending request, because a break
@@ -59,7 +67,9 @@ class CachingClaim {
   HandleClaim* claim_ = nullptr;
   Caching available_ = Caching::kNone;
   Caching acceptable_ = Caching::kNone;  // Of the pending request's result.
-  bool is_request_pending_ = false;
+  bool is_adopting_ = false;             // The pending requests are adoptions.
+  std::uint32_t pending_request_count_ = 0;
+  std::uint32_t round_count_ = 0;
 };
 
 }  // namespace godwit::records

@@ -10,6 +10,29 @@ namespace godwit::records {
 using enum Caching;
 using proto::handover::LiveLease;
 
+namespace {
+
+Task<> WaitUntilAdoptable(LeasedFile& file) {
+  const std::uint32_t round_count = file.claim.GetRoundCount();
+  while (!file.claim.CanRequestAdoption(round_count)) co_await file.change.Wait();
+}
+
+// Requires: the file's claim CanRequestAdoption.
+Task<wire::OperationResult> RequestAdoption(LeaseTable& table, LeasedFile& file, Caching caching,
+                                            const CachingClaim::AdoptedHandles& handles) {
+  std::optional<wire::OperationResult> outcome;
+  WaitQueue completion(table.GetEnvironment().scheduler);
+  file.claim.RequestAdoption(caching, handles, [&](const wire::OperationResult& result) {
+    outcome = result;
+    completion.NotifyAll();
+    if (!file.claim.IsRequestPending()) table.UpdateFile(file);
+  });
+  if (!outcome) co_await completion.Wait();
+  co_return *std::move(outcome);
+}
+
+}  // namespace
+
 bool CanImportLease(const LeaseTable& table, const RecordKey& key, const LeaseState& state) {
   if (const HandleClaim* sibling = state.key ? table.FindHandle(*state.key) : nullptr) {
     const LeaseState current = *LeaseTable::GetState(*sibling);
@@ -45,7 +68,7 @@ void ImportLease(LeaseTable& table, LeaseHandle handle, const LeaseState& state,
 Task<bool> AdoptCaching(LeaseTable& table, HandleClaim& handle) {
   LeaseEntry& entry = *handle.lease;
   LeasedFile& file = entry.file;
-  while (file.claim.IsRequestPending()) co_await file.change.Wait();
+  co_await WaitUntilAdoptable(file);
   const Caching caching = entry.lease.GetState().caching;
   if (caching == kNone || !entry.is_provisional) co_return true;
   CachingClaim::AdoptedHandles adopted;
@@ -54,13 +77,8 @@ Task<bool> AdoptCaching(LeaseTable& table, HandleClaim& handle) {
     if (member.claim->transfer && member.claim->transfer->orphan_id != 0)
       adopted.orphan_ids.push_back(member.claim->transfer->orphan_id);
   }
-  std::optional<bool> is_granted;
-  file.claim.RequestAdoption(caching, adopted, [&](const wire::OperationResult& result) {
-    is_granted = result.caching() == ToInteger(caching);
-    table.UpdateFile(file);
-  });
-  while (!is_granted.has_value()) co_await file.change.Wait();
-  co_return *is_granted;
+  const auto result = co_await RequestAdoption(table, file, caching, adopted);
+  co_return result.caching() == ToInteger(caching);
 }
 
 void RemoveMovedHandle(LeaseTable& table, HandleClaim& handle) {
@@ -100,19 +118,13 @@ Task<bool> AdoptLiveLease(LeaseTable& table, const HandleClaim& handle) {
   LeasedFile& file = entry.file;
   const Caching caching = entry.lease.GetEnforcedCaching();
   if (caching == kNone) co_return false;
-  while (file.claim.IsRequestPending()) co_await file.change.Wait();
+  co_await WaitUntilAdoptable(file);
   CachingClaim::AdoptedHandles adopted;
   for (const LeaseHandle& member : entry.handles) {
     adopted.live_open_ids.push_back(member.claim->transfer->previous_id);
     adopted.has_data_open |= HasAny(member.claim->open.mode.access, locking::kDataAccess);
   }
-  std::optional<bool> is_contended;
-  file.claim.RequestAdoption(caching, adopted, [&](const wire::OperationResult& result) {
-    is_contended = result.may_have_read_break();
-    table.UpdateFile(file);
-  });
-  while (!is_contended.has_value()) co_await file.change.Wait();
-  co_return *is_contended;
+  co_return (co_await RequestAdoption(table, file, caching, adopted)).may_have_read_break();
 }
 
 Task<> BreakContendedLease(LeaseTable& table, const HandleClaim& handle) {

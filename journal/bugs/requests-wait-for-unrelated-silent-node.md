@@ -9,8 +9,10 @@
 gets records, so their recall waits for its eviction. The deletion's wait was not traced; it probably recalls that node's cached
 names.
 
-**Open.** Not attempted.
+**Fix.** An origin [bypasses](../silent-node-at-peak.md#bypassing-a-suspected-nodes-backups) the backups of a suspected node. The test is `BackupBypassTest`.
 
-**Expected failures.** `test_durable_lock_does_not_wait_for_the_node_of_a_backup`,
+**Open.** The others.
+
+**Expected failures.**
 `test_directory_deletion_does_not_wait_for_a_drained_node`, `test_reader_does_not_wait_for_a_reader_of_a_degraded_node`,
 `test_reader_does_not_wait_for_a_silent_reader`.

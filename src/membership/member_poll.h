@@ -78,19 +78,28 @@ class MemberPoll {
   }
 
   // Returns nullopt if the node is declared dead before it has responded; for `needs_lease`, see
-  // AskMembers.
-  Task<std::optional<Response>> AskMember(NodeId node, Message request, bool needs_lease = false) {
+  // AskMembers. With `is_bypassable`, also at a call of BypassMember.
+  Task<std::optional<Response>> AskMember(NodeId node, Message request, bool needs_lease = false,
+                                          bool is_bypassable = false) {
     const auto member = std::ranges::find(live_members_, node, &Member::id);
     if (member == live_members_.end() || !IsAwaited(*member, needs_lease)) co_return std::nullopt;
     request.set_request_id(++last_request_id_);
     const auto poll = polls_.try_emplace(last_request_id_, scheduler_).first;
     poll->second.outcome.silent_members = {*member};
     poll->second.needs_lease = needs_lease;
+    poll->second.is_bypassable = is_bypassable;
     send_(node, std::move(request));
     co_await poll->second.completion.Wait();
     Responses responses = std::move(polls_.extract(poll).mapped().outcome.responses);
     if (responses.empty()) co_return std::nullopt;
     co_return std::move(responses.begin()->second);
+  }
+
+  void BypassMember(NodeId node) {
+    for (auto& [request_id, poll] : polls_) {
+      if (poll.is_bypassable)
+        poll.StopAwaiting([node](Member member) { return member.id == node; });
+    }
   }
 
   void SendMessage(NodeId recipient, Message message) { send_(recipient, std::move(message)); }
@@ -115,6 +124,7 @@ class MemberPoll {
     Outcome outcome;
     WaitQueue completion;
     bool needs_lease = false;
+    bool is_bypassable = false;
   };
 
   bool IsAwaited(Member member, bool needs_lease) const {

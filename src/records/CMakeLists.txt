@@ -11,6 +11,7 @@ godwit_add_library(records
     leases/lease_revocation.cc
     leases/lease_table.cc
     lock_service.cc
+    master/backup_bypass.cc
     master/bound_table.cc
     master/caching_rules.cc
     master/data_master.cc

@@ -39,6 +39,7 @@ class LeaseTable;
 class LinkPathObserver;
 class LinkPropagator;
 class LinkUpdater;
+class BackupBypass;
 class OrphanGuards;
 class RangeRequests;
 class RefusalVerifier;
@@ -99,7 +100,7 @@ class LockService {
  public:
   LockService(Router& router, Delegate& delegate, ClaimTable& claims, RangeRequests& ranges,
               LinkPropagator& links, DeletionLogger& deletions, RefusalVerifier& verifier,
-              LeaseTable& leases, LeaseBreaker& breaker, OrphanGuards& guards,
+              LeaseTable& leases, LeaseBreaker& breaker, OrphanGuards& guards, BackupBypass& bypass,
               LeaseConflicts& conflicts, LinkUpdater& updater, ClaimCloser& closer,
               ClaimMover& mover)
       : router_(router),
@@ -112,6 +113,7 @@ class LockService {
         leases_(leases),
         breaker_(breaker),
         guards_(guards),
+        bypass_(bypass),
         conflicts_(conflicts),
         updater_(updater),
         closer_(closer),
@@ -188,6 +190,7 @@ class LockService {
   ClaimMover& GetClaimMover() { return mover_; }
   LeaseTable& GetLeases() { return leases_; }
   OrphanGuards& GetOrphanGuards() const { return guards_; }
+  BackupBypass& GetBackupBypass() const { return bypass_; }
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
 
   // Waits for the name lock `key`, from MakeNameKey.
@@ -256,6 +259,7 @@ class LockService {
   LeaseTable& leases_;
   LeaseBreaker& breaker_;
   OrphanGuards& guards_;
+  BackupBypass& bypass_;
   LeaseConflicts& conflicts_;
   LinkUpdater& updater_;
   ClaimCloser& closer_;

@@ -38,7 +38,7 @@ RecordManager::RecordManager(Environment environment, PeerSender<wire::RecordMes
       mover_(router_, delegate_, claims_, ranges_, links_, deletions_, leases_, breaker_,
              conflicts_, updater_, closer_),
       lock_service_(router_, delegate_, claims_, ranges_, links_, deletions_, verifier_, leases_,
-                    breaker_, guards_, conflicts_, updater_, closer_, mover_) {}
+                    breaker_, guards_, bypass_, conflicts_, updater_, closer_, mover_) {}
 
 void RecordManager::HandleMessage(NodeId sender, const wire::RecordMessage& message) {
   if (!buckets_.IsFromMember(sender, Generation{message.generation()})) return;
@@ -68,12 +68,17 @@ void RecordManager::ObserveSendTime(Duration send_time) {
 // Each of these first sends the outbox, whose items belong to the previous epoch.
 void RecordManager::HandleView(const cluster_log::View& view) {
   outbox_.Flush();
-  HandleChange(buckets_.ApplyView(view));
+  HandleChange(buckets_.ApplyView(view, bypass_.HandleView(view)));
+  bypass_.NotifyOrigin();
 }
 
 bool RecordManager::HandleAnnouncement(NodeId sender, Epoch epoch, const Presence& presence) {
   outbox_.Flush();
-  return HandleOptionalChange(buckets_.ApplyAnnouncement(sender, epoch, presence));
+  bypass_.HandleAnnouncement(presence);
+  const bool has_changed =
+      HandleOptionalChange(buckets_.ApplyAnnouncement(sender, epoch, presence));
+  bypass_.NotifyOrigin();
+  return has_changed;
 }
 
 bool RecordManager::HandleSuspicion(Member suspect) {

@@ -6,6 +6,7 @@
 #include "effects/transport.h"
 #include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
+#include "records/master/backup_bypass.h"
 #include "records/master/location_master.h"
 #include "records/master/withheld_grants.h"
 #include "records/options.h"
@@ -48,6 +49,7 @@ class RecordManager {
 
   Time GetTime() const { return environment_.scheduler.GetTime(); }
   const BucketMap& GetBuckets() const { return buckets_; }
+  BackupBypass& GetBackupBypass() { return bypass_; }
   BoundTable& GetBounds() { return bounds_; }
   const ClaimTable& GetClaims() const { return claims_; }
   const ClusterClock& GetClock() const { return clock_; }
@@ -66,6 +68,7 @@ class RecordManager {
   Environment environment_;
   PeerSender<wire::RecordMessage> sender_;
   BucketMap buckets_;
+  BackupBypass bypass_{environment_.self.id, buckets_};
   ClusterClock clock_;
   Outbox outbox_;
   ClaimTable claims_;

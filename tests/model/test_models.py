@@ -36,6 +36,9 @@ MUTATIONS = {
         "OUTDATED_MASTER_ANSWERED",
         "OUTDATED_COPY_ACCEPTED", "RELEASE_BEFORE_ACTIVATION", "REPORTER_NOT_RECORDED",
         "COPY_SURVIVES_ABSENCE", "COPY_NOT_REPORTED", "COPY_NOT_PROMOTED"],
+    "backup_bypass": [
+        "PEERS_NOT_INFORMED", "ABSENCE_IGNORED", "NO_CONFIRMATION", "SOLE_SURVIVOR_RESTORES",
+        "CHANGE_FOLLOWS_RETURN"],
     "guard_validation": [
         "RESTORED_WITHOUT_VALIDATION", "ACTIVITY_IGNORED", "RETAINED_GUARD_IGNORED",
         "JOINER_SERVES_AT_ONCE", "REPEATED_VIEW_IS_ABSENCE"],
@@ -151,6 +154,7 @@ def run_verifier(directory, model, definitions):
     ("live_lease", []),
     ("restoration", []),
     ("guard_copies", []),
+    ("backup_bypass", []),
     ("guard_validation", []),
     ("moved_deletion", []),
     ("records", ["LOCK_COUNT=3"]),

@@ -41,8 +41,9 @@ bool IsRebuildRequest(const cluster_log::View& previous_view, const cluster_log:
 
 }  // namespace
 
-BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view) {
-  Change change{.is_rebuild = IsRebuildRequest(view_, view)};
+BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view, bool has_outdated_backups) {
+  Change change{.is_rebuild = IsRebuildRequest(view_, view),
+                .awaits_backups = has_outdated_backups};
   Presence presence = presence_;
   for (const auto& [node, participant] : participants_) {
     const Member member{node, participant.incarnation};

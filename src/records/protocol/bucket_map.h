@@ -43,8 +43,8 @@ class BucketMap {
 
   explicit BucketMap(NodeId self) : self_(self) {}
 
-  // Requires: this node is a member.
-  Change ApplyView(const cluster_log::View& view);
+  // Requires: this node is a member. `has_outdated_backups` implies Change::awaits_backups.
+  Change ApplyView(const cluster_log::View& view, bool has_outdated_backups = false);
   // The other methods require this.
   bool IsInitialized() const { return !buckets_.empty(); }
 
@@ -53,6 +53,7 @@ class BucketMap {
   std::optional<Change> ApplySuspicion(Member suspect);
   std::optional<Change> ApplyDegradation(bool is_degraded);
 
+  const cluster_log::View& GetView() const { return view_; }
   Generation GetGeneration() const { return view_.generation; }
   Epoch GetEpoch() const { return Epoch{ToInteger(view_.generation) + counter_sum_}; }
   const Presence& GetPresence() const { return presence_; }

@@ -188,7 +188,10 @@ void Recovery::HandleMarker(NodeId sender, records::Epoch epoch) {
       takeover.awaited_nodes.erase(sender);
     }
   }
-  if (epoch == buckets.GetEpoch()) awaited_masters_.erase(sender);
+  if (epoch == buckets.GetEpoch()) {
+    awaited_masters_.erase(sender);
+    records_.GetBackupBypass().HandleMarker(sender);
+  }
   if (records_.IsFrozen()) return;
   if (MoveDoubtfulBuckets()) return HandlePresenceChange();
   ServeTakeovers();

@@ -1,10 +1,12 @@
 #include "sessions/continuity/backup_sender.h"
 
 #include <array>
+#include <functional>
 
 #include <google/protobuf/arena.h>
 
 #include "effects/concurrent_tasks.h"
+#include "records/master/backup_bypass.h"
 #include "records/master/orphan_guards.h"
 #include "sessions/continuity/durable_request.h"
 
@@ -148,7 +150,10 @@ Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
     co_await ConfirmChanges(*handle);
   }
   if (SendFirstCopy(*handle)) {
+    const NodeId node = handle->backup_nodes.front();
     co_await ConfirmChanges(*handle);
+    // No node may have confirmed a copy. The next one goes to a present node.
+    if (CanBypass(node)) co_await Synchronize(handle);
   } else {
     co_await Withdraw(handle);
   }
@@ -244,6 +249,10 @@ std::vector<NodeId> BackupSender::ListBackupNodes(const DurableHandle& handle,
                                                                    environment_.self.id, max_count);
 }
 
+bool BackupSender::CanBypass(NodeId node) const {
+  return files_.GetLockService().GetBackupBypass().CanBypass(node);
+}
+
 Task<> BackupSender::ConfirmChanges(DurableHandle& handle) {
   if (HasOutdatedAnchor(handle)) co_await RemoveAnchors({handle.shared_from_this()});
   std::set<NodeId> nodes(handle.outdated_nodes.begin(), handle.outdated_nodes.end());
@@ -328,7 +337,11 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
       if (++visited_count % kExportsPerPause == 0)
         co_await SleepFor(environment_.scheduler, kExportPause);
       DurableHandle& handle = *plan.handle;
-      if (handle.backup_version != plan.backup_version || !CanStore(handle)) continue;
+      // A bypassed anchor may not know the further copies. Relocate schedules those again.
+      if (handle.backup_version != plan.backup_version || !CanStore(handle) ||
+          std::ranges::any_of(plan.nodes, std::bind_front(&BackupSender::CanBypass, this))) {
+        continue;
+      }
       handle.outdated_nodes.clear();
       handle.anchors = handle.backup_nodes;
       ++handle.anchor_version;
@@ -378,13 +391,21 @@ proto::durable::Message BackupSender::TakeBatch(NodeId node) {
 }
 
 // Each node answers a batch after those that precede it. An evicted node's copies do not matter: it
-// is no member of a view in which this node is dead, so it restores none.
+// is no member of a view in which this node is dead, so it restores none. Neither does a bypassed
+// one.
 Task<> BackupSender::WaitForNodes(std::set<NodeId> nodes) {
   std::vector<Task<std::optional<DurablePoll::Response>>> requests;
   std::erase_if(nodes, [this](NodeId node) { return !poll_.GetView().HasNode(node); });
   requests.reserve(nodes.size());
-  for (const NodeId node : nodes)
-    requests.push_back(poll_.AskMember(node, TakeBatch(node), /*needs_lease=*/true));
+  for (const NodeId node : nodes) {
+    if (CanBypass(node)) {
+      SendBatch(node);
+      environment_.counters.Increment("durable.bypasses");
+    } else {
+      requests.push_back(
+          poll_.AskMember(node, TakeBatch(node), /*needs_lease=*/true, /*is_bypassable=*/true));
+    }
+  }
   if (requests.size() == 1) {
     std::ignore = co_await std::move(requests.front());
   } else {

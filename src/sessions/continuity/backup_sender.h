@@ -18,7 +18,8 @@ using DurablePoll = membership::MemberPoll<proto::durable::Message>;
 // sent, and lose their copies after it.
 //
 // A new copy is sent without waiting: if it is lost, so is only the handle. An outdated copy could
-// restore too much, so whatever outdates it waits until it is replaced or withdrawn.
+// restore too much, so whatever outdates it waits until it is replaced or withdrawn, or until its
+// node can be bypassed; see records::BackupBypass.
 class BackupSender {
  public:
   BackupSender(Environment environment, const membership::NodeLease& lease,
@@ -66,6 +67,7 @@ class BackupSender {
 
   static bool CanStore(const DurableHandle& handle);
   std::vector<NodeId> ListBackupNodes(const DurableHandle& handle, std::size_t max_count) const;
+  bool CanBypass(NodeId node) const;
   // Returns false if the handle gets no copy.
   bool SendFirstCopy(DurableHandle& handle);
   void AddCopies(DurableHandle& handle, std::span<const NodeId> nodes,

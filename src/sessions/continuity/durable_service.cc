@@ -5,6 +5,7 @@
 #include "base/wire_structure.h"
 #include "files/io/cache_owners.h"
 #include "identity/names.h"
+#include "records/master/backup_bypass.h"
 
 namespace godwit::sessions {
 namespace {
@@ -34,6 +35,8 @@ DurableService::DurableService(Environment environment, const membership::NodeLe
         table_.HandleChange(dead_nodes);
         store_.HandleDeadNodes(dead_nodes);
       });
+  files.GetLockService().GetBackupBypass().SetBypassHandler(
+      [this](NodeId node) { poll_.BypassMember(node); });
   files.GetLockService().GetLeases().SetDisconnectionPredicate(
       [this](const records::LeaseHandle& handle) {
         const DurableHandlePointer durable = table_.Find(HandleId{handle.id});
@@ -130,6 +133,11 @@ Task<> DurableService::RecordLossAtExit(DurableHandlePointer handle) {
 
 void DurableService::HandleMessage(NodeId sender, const Message& message) {
   if (message.has_response()) return poll_.HandleResponse(sender, message);
+  if (message.has_locate() && !files_.GetLockService().GetBackupBypass().IsConfirmed()) {
+    Message::Response response;
+    response.set_refusal(ToInteger(Status::kPending));
+    return poll_.SendResponse(sender, message.request_id(), std::move(response));
+  }
   if (mover_.HandleRequest(sender, message)) return;
   if (message.has_close_instance()) return tasks_.Spawn(ServeCloseInstance(sender, message));
   if (message.has_backups()) store_.ApplyChanges(sender, message.backups());

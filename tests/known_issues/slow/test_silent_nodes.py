@@ -59,27 +59,6 @@ def test_directory_deletion_does_not_wait_for_a_drained_node(fresh_cluster, conn
         assert duration < MAX_DELAY
 
 
-def test_durable_lock_does_not_wait_for_the_node_of_a_backup(
-        start_cluster, connect_leasing, exit_stack):
-    def lock_file(client, handle):
-        status = client.lock_range(handle.file_id)
-        assert Status.SUCCESS == (
-            client.receive_response().status if status == Status.PENDING else status)
-
-    cluster = start_cluster(5)
-    clients = [connect_leasing(cluster, 0) for _ in PATHS]
-    locks = [functools.partial(lock_file, client, client.open_durable(path))
-             for client, path in zip(clients, PATHS)]
-    time.sleep(5)  # Each handle gets its further backups.
-    cluster.pause_node(4)
-    exit_stack.callback(cluster.resume_node, 4)
-    wait_until(lambda: any("suspecting node 4" in read_log(cluster, node_id)
-                           for node_id in range(4)))
-    duration = measure_longest_call(locks)
-    with expect_failure():
-        assert duration < MAX_DELAY
-
-
 def test_reader_does_not_wait_for_a_reader_of_a_degraded_node(run_new_cluster, connect, exit_stack):
     cluster = run_new_cluster(NamespaceCluster, "192.0.2.{}/24", node_count=4)
     pid = cluster.get_node_status(3)["pid"]

@@ -690,6 +690,108 @@ TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
 }
 
 // The owner closes handles that deny writing, but its node crashes before it has the answers.
+// The owner locks its documents while kSilentNode has a backup without the lock of some.
+class BackupBypassTest : public RestorationTest, public testing::WithParamInterface<Duration> {
+ protected:
+  static constexpr int kSilentNode = 4;
+
+  // The parameter is the handles' age, which decides whether they have further backups.
+  void SetUp() override {
+    StartCluster(CreateCrashScenario(kSilentNode + 1));
+    for (int index = 0; index < kDocumentCount; ++index)
+      documents.push_back(OpenDocument(index, {false, Caching::kAll}));
+    cluster->simulation.RunFor(GetParam());
+  }
+
+  void LockDocuments() {
+    for (const Document& document : documents) {
+      ASSERT_EQ(cluster->ChangeLock(*owner, document.request.handle_id, kImmediateLock),
+                Status::kSuccess);
+    }
+    ASSERT_EQ(cluster->daemons[kSilentNode]->GetHistory().eviction_time, kNever);
+  }
+
+  void CutSilentNode() {
+    for (std::uint16_t node = 0; node < kSilentNode; ++node) {
+      cluster->simulation.GetNetwork().CutLink(NodeId{node}, NodeId{kSilentNode});
+      cluster->simulation.GetNetwork().CutLink(NodeId{kSilentNode}, NodeId{node});
+    }
+  }
+
+  // Expects that each of them has its lock.
+  int CountRestoredHandles() {
+    int restored_count = 0;
+    for (const Document& document : documents) {
+      if (Reconnect(document) != Status::kSuccess) continue;
+      ++restored_count;
+      EXPECT_EQ(cluster->ChangeLock(*owner, document.request.handle_id, kUnlock), Status::kSuccess);
+    }
+    return restored_count;
+  }
+};
+
+TEST_P(BackupBypassTest, LocksPrecedeTheEvictionAndSurviveACrash) {
+  cluster->DelayRestart(kSilentNode);
+  cluster->daemons[kSilentNode]->GetProcess().Pause();
+  LockDocuments();
+  cluster->WaitForDeath(kSilentNode);
+  CrashOwnersNode();
+  EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+}
+
+TEST_P(BackupBypassTest, ReturnedNodeHasTheChanges) {
+  cluster->daemons[kSilentNode]->GetProcess().Pause();
+  LockDocuments();
+  cluster->daemons[kSilentNode]->GetProcess().Resume();
+  cluster->simulation.RunFor(500ms);
+  CrashOwnersNode();
+  EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+}
+
+TEST_P(BackupBypassTest, ReturnedNodeDiscardsBackupsWhoseChangesItHasMissed) {
+  cluster->simulation.GetNetwork().HoldLink(NodeId{1}, NodeId{kSilentNode});
+  cluster->daemons[kSilentNode]->GetProcess().Pause();
+  LockDocuments();
+  cluster->DelayRestart(1);
+  cluster->daemons[1]->GetProcess().Pause();
+  cluster->daemons[kSilentNode]->GetProcess().Resume();
+  cluster->WaitForDeath(1);
+  owner = cluster->Connect(2);
+  EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+}
+
+TEST_P(BackupBypassTest, UnawareNodeHandsOutNoOrphan) {
+  const sessions::SessionPointer session = cluster->Connect(kSilentNode);
+  CutSilentNode();
+  LockDocuments();
+  CrashOwnersNode();
+  node::Node& node = cluster->daemons[kSilentNode]->GetNode();
+  ASSERT_TRUE(cluster->simulation.RunUntil([&] { return !node.GetView().HasNode(NodeId{1}); }, 1s));
+  std::deque<Future<Result<sessions::OpenedFile>>> files;
+  for (const Document& document : documents) {
+    files.emplace_back(
+        session->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+  }
+  cluster->simulation.RunFor(500ms);
+  EXPECT_FALSE(node.GetRecordManager().GetBackupBypass().IsConfirmed());
+  for (const int other : {0, 2, 3}) cluster->Kill(other);
+  for (auto& file : files) {
+    ASSERT_TRUE(cluster->simulation.RunUntil([&] { return file.IsReady(); }, 9s));
+    EXPECT_EQ(file.GetResult().error(), Status::kObjectNameNotFound);
+  }
+}
+
+TEST_P(BackupBypassTest, SoleSurvivorRestoresNoOutdatedBackup) {
+  CutSilentNode();
+  LockDocuments();
+  for (int node = 0; node < kSilentNode; ++node) cluster->Kill(node);
+  for (int node = 0; node < kSilentNode; ++node) cluster->WaitForDeath(node);
+  owner = cluster->Connect(kSilentNode);
+  EXPECT_EQ(CountRestoredHandles(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ages, BackupBypassTest, testing::Values(100ms, 4s));
+
 class UnansweredCloseTest : public RestorationTest {
  protected:
   void OpenDocuments(Duration idle_duration) {

@@ -1,7 +1,6 @@
 # scripts/packages/build.txt lists the Debian packages that provide these.
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED COMPONENTS context json)
-find_package(civetweb REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(mimalloc 2 REQUIRED)

@@ -9,7 +9,7 @@ bytes each, and queries are rare. So the rule was: a query may be slow, and a re
 | The session of a file's claim | A pointer per claim | A search of the sessions, 4,096 handles per loop iteration, only on nodes that have a claim on the file |
 | Hot files | CTDB's migrations per record, which misses a pinned record and has no path. Permanent sampling, which costs every request | Exact counts during the query's own 1 to 10 s. Otherwise one comparison per request. The cost: no history |
 | Queue order | Ask the data master | Each waiter's origin has its ticket, so the order is known during a recovery and with a silent data master |
-| HTTP | prometheus-cpp's `Exposer`, which has no second kind of endpoint, and whose histograms take a mutex | Its serializer, with CivetWeb directly. The loops keep plain integers, and a scrape copies them on their own threads |
+| HTTP | prometheus-cpp's `Exposer`, which has no second kind of endpoint, and whose histograms take a mutex | Its serializer, with CivetWeb directly, and later [Beast's parser](bugs/monitoring-address-lacks-ipv6.md). The loops keep plain integers, and a scrape copies them on their own threads |
 | Fence agent check | Run it with `action=monitor` | Only check that it is executable: a site's own agent may ignore the action and power a node off |
 | Address hooks | Synchronous, as in CTDB | Queued notifications, so that a script cannot extend a failover |
 

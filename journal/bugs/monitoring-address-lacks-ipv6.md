@@ -6,6 +6,9 @@
 
 **Cause.** Debian's libcivetweb is built without IPv6. `--check` accepts the address.
 
-**Open.** Not attempted.
+**Fix.** The daemon has its own listener, and parses requests with Boost.Beast, so CivetWeb is no longer a dependency. As before it has
+four threads and a timeout of 2 s. Asio's sockets were rejected: a hook could inherit them, since they lack `SOCK_CLOEXEC`.
 
-**Expected failure.** `test_monitoring_address_can_be_ipv6`.
+**Cost.** A request whose target is an absolute URI, as sent to a proxy, gets no answer.
+
+**Tests.** `test_monitoring_address_can_be_ipv6`, `test_http_server_closes_the_connection_of_an_invalid_request`.

@@ -5,7 +5,7 @@ godwit_add_library(daemon_configuration
 
 godwit_add_library(daemon_monitoring
   SOURCES health_checks.cc hooks.cc host_checks.cc http_server.cc metric_set.cc monitoring.cc
-  DEPENDS godwit::daemon_configuration civetweb::civetweb PkgConfig::prometheus)
+  DEPENDS godwit::daemon_configuration PkgConfig::prometheus)
 target_compile_definitions(godwit_daemon_monitoring PRIVATE GODWIT_VERSION="${PROJECT_VERSION}")
 
 godwit_add_executable(godwitd

@@ -1,14 +1,15 @@
 #pragma once
 
-#include <memory>
+#include <atomic>
 #include <string>
 #include <string_view>
+#include <thread>
+#include <vector>
 
 #include "base/function.h"
 #include "base/status.h"
 #include "platform/network/endpoint.h"
-
-struct mg_context;
+#include "platform/runtime/unique_descriptor.h"
 
 namespace godwit::daemon {
 
@@ -24,12 +25,19 @@ class HttpServer {
   using Handler = Function<HttpResponse(std::string_view path)>;  // Must be thread-safe.
 
   explicit HttpServer(Handler handler) : handler_(std::move(handler)) {}
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+  ~HttpServer();
 
   Result<void, std::string> Listen(const platform::Endpoint& endpoint);
 
  private:
+  void ServeConnections();
+
   Handler handler_;
-  std::shared_ptr<mg_context> context_;
+  platform::UniqueDescriptor listener_;
+  std::atomic<bool> is_stopping_ = false;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace godwit::daemon

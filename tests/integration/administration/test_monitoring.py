@@ -1,6 +1,7 @@
 """Metrics, the health endpoint, JSON logs and hooks."""
 
 import concurrent.futures
+import contextlib
 import http.client
 import json
 import re
@@ -105,6 +106,32 @@ def test_http_server_has_only_two_paths(start_cluster, allocate_address):
     assert send_request(address, "/metrics", "PUT")[0] == 405
     with pytest.raises(http.client.RemoteDisconnected):
         send_request(address, "*")
+    assert send_request(address, "/metrics")[0] == 200
+
+
+def test_monitoring_address_can_be_ipv6(start_cluster, exit_stack):
+    try:
+        reservation = exit_stack.enter_context(socket.socket(socket.AF_INET6))
+        reservation.bind(("::1", 0))
+    except OSError as error:
+        pytest.skip(f"the host has no IPv6 loopback address: {error}")
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    address = f"[::1]:{reservation.getsockname()[1]}"
+    start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    assert send_request(address, "/health?source=balancer") == (200, "ok\n")
+
+
+@pytest.mark.parametrize("data", [
+    b"", b"GET /health HTTP/1.1\r\n", b"\x16\x03\x01\r\n\r\n",
+    b"GET /" + b"a" * 10_000 + b" HTTP/1.1\r\n\r\n"], ids=["empty", "partial", "binary", "long"])
+def test_http_server_closes_the_connection_of_an_invalid_request(
+        start_cluster, allocate_address, data):
+    address = allocate_address()
+    start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    with socket.create_connection(address.split(":"), timeout=60) as connection:
+        connection.sendall(data)
+        with contextlib.suppress(ConnectionResetError):
+            assert connection.recv(1) == b""
     assert send_request(address, "/metrics")[0] == 200
 
 

@@ -181,6 +181,21 @@ std::string DescribeRetainedModes(const cluster_log::NodeModes& modes) {
                      fmt::join(ids, ","));
 }
 
+LogResult<> ContinueReplacedLog(FileSystem& file_system, const std::string& cluster_directory,
+                                const Replica::Image& replica) {
+  const LogIndex last_index =
+      std::max(replica.contents.position().index(), ToInteger(replica.last_view.generation));
+  ClusterLog log(file_system, cluster_directory);
+  const auto state = log.ReadState();
+  if (!state) return Fail(state.error());
+  if (last_index == 0 || state->index > 0 || replica.last_view.cluster_id == state->cluster_id)
+    return {};
+  const LogIndex view_index = last_index + cluster_log::kRecoveryIndexGap;
+  Batch snapshot = Store().ExportSnapshot();
+  snapshot.mutable_position()->set_index(view_index + 1);
+  return log.ContinueAt(view_index, *state, snapshot.SerializeAsString());
+}
+
 Result<std::string, std::string> RecoverFromRollback(
     FileSystem& file_system, const std::string& cluster_directory, Replica& replica, NodeId self,
     Function<Result<void, std::string>()> prepare_recovery) {

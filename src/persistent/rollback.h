@@ -63,6 +63,12 @@ cluster_log::NodeModes SelectLastingModes(cluster_log::NodeModes modes);
 // Returns a sentence for the administrator with a line feed before it; nothing without modes.
 std::string DescribeRetainedModes(const cluster_log::NodeModes& modes);
 
+// Continues an unused log far beyond every index that `replica` has seen of another cluster's, so
+// that no fencing token repeats. Does nothing for any other log, or without such a replica.
+cluster_log::LogResult<> ContinueReplacedLog(FileSystem& file_system,
+                                             const std::string& cluster_directory,
+                                             const Replica::Image& replica);
+
 // Continues the log far beyond every index that the replica has seen, so that no generation and no
 // fencing token repeats. The data is the replica's if the log has lost any of it, and otherwise the
 // log's. Returns a report for the administrator. Fails unless the replica proves a rollback, and no

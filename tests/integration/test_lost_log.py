@@ -408,3 +408,19 @@ def test_recovery_fences_a_crashed_host(start_slow_cluster, tmp_path):
     recover_latest_replica(cluster)
     cluster.start_node(0)
     wait_until(lambda: agent_log.exists() and "nodename=1" in agent_log.read_text(), 30)
+
+
+def test_token_increases_after_the_cluster_directory_is_recreated(start_cluster):
+    def get_lock_token():
+        with cluster.connect() as session:
+            handle = session.open("data", "file", "rw", disposition="open_if", fencing_tokens=True)
+            return handle.lock(0, 1)
+
+    cluster = start_cluster(2)
+    for _ in range(2):
+        old_token = get_lock_token()
+        cluster.stop()
+        recreate_cluster_directory(cluster, 0)
+        run_daemon(cluster, 1, "--create-cluster")  # A repetition changes nothing.
+        cluster.start()
+        assert get_lock_token() > old_token

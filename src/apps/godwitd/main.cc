@@ -48,11 +48,11 @@ Result<void, std::string> RecordAuditGap(FileSystem& file_system,
   });
 }
 
-persistent::LastView ReadLastView(const std::filesystem::path& state_directory) {
+// Returns an empty image if the node has no readable replica.
+persistent::Replica::Image ReadReplica(const std::filesystem::path& state_directory) {
   platform::SqliteReplica replica(state_directory);
   if (!replica.Exists()) return {};
-  const auto image = replica.LoadImage();
-  return image ? image->last_view : persistent::LastView();
+  return replica.LoadImage().value_or(persistent::Replica::Image());
 }
 
 int CreateCluster(const Configuration& configuration) {
@@ -61,9 +61,13 @@ int CreateCluster(const Configuration& configuration) {
   cluster_log::ClusterLog log(*file_system, directory);
   const std::uint64_t id = platform::GenerateRandomInteger();
   // A cluster directory that replaces a lost one must not admit the nodes that were removed.
-  const persistent::LastView last_view = ReadLastView(configuration.state_directory);
-  const auto state =
-      log.CreateCluster(id, last_view.modes).and_then([&] { return log.ReadState(); });
+  const persistent::Replica::Image replica = ReadReplica(configuration.state_directory);
+  const persistent::LastView& last_view = replica.last_view;
+  const auto state = log.CreateCluster(id, last_view.modes)
+                         .and_then([&] {
+                           return persistent::ContinueReplacedLog(*file_system, directory, replica);
+                         })
+                         .and_then([&] { return log.ReadState(); });
   if (!state) return ReportError(state.error().message, EXIT_FAILURE);
   fmt::print("The cluster directory {:?} is initialized.{}\n", directory,
              persistent::DescribeRetainedModes(state->view.modes));

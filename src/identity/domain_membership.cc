@@ -169,7 +169,7 @@ Task<RequestResult<DomainCredentialsPointer>> DomainMembership::StorePendingPass
   if (!current) co_return FailRequest(Status::kObjectNameNotFound, "{}", current.error());
   if ((*current)->pending.has_keytab()) co_return *current;
   auto pending = co_await backend_->GeneratePassword(*current);
-  if (!pending) co_return FailRequest(Status::kLogonFailure, "{}", pending.error());
+  if (!pending) co_return FailRequest(Status::kUnexpectedIoError, "{}", pending.error());
   DomainCredentials next = **current;
   next.pending = *std::move(pending);
   next.domain.set_sealed_pending_password(SealMessage(registry_.GetCryptography(), next.pending));
@@ -189,7 +189,7 @@ Task<AdminResult> DomainMembership::RotatePassword() {
   const proto::PendingPassword& pending = (*credentials)->pending;
   const auto keytab = co_await backend_->ApplyPendingPassword(*credentials);
   if (!keytab) {
-    co_return FailRequest(Status::kLogonFailure, "{}; logons continue, so repeat this later",
+    co_return FailRequest(Status::kUnexpectedIoError, "{}; logons continue, so repeat this later",
                           keytab.error());
   }
   const auto committed = co_await registry_.CommitChange([&](Records& records) -> RequestResult<> {

@@ -65,6 +65,10 @@ std::optional<std::string> FindStoredName(const Records& records, const std::str
   return stored_name;
 }
 
+auto DescribeFailedLookup(const std::string& name, const std::string& cause) {
+  return FailRequest(Status::kUnexpectedIoError, "cannot look up name={:?}: {}", name, cause);
+}
+
 }  // namespace
 
 // A name's record can be outdated, so a controller's answer comes first. That of a SID is not
@@ -114,14 +118,31 @@ std::optional<JoinedDomain> PrincipalResolver::FindJoinedDomain() const {
                       FoldName(domain->realm()), domain->forest_name()};
 }
 
-Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& request) {
-  const std::vector<std::string*> names = ListAccountNames(request);
-  if (names.empty() && !request.has_user_remove()) co_return {};
+// Replaces `name` with that of its record, if it has one. Only a controller knows the account of a
+// principal name, whose first part can be the name of another.
+Task<RequestResult<>> PrincipalResolver::ResolveRemovedUser(std::string& name) {
   const Records records = co_await registry_.ReadRecords();
-  if (request.has_user_remove()) {
-    std::string& name = *request.mutable_user_remove()->mutable_name();
-    name = FindStoredName(records, name).value_or(name);
+  if (auto stored_name = FindStoredName(records, name)) {
+    name = *std::move(stored_name);
+    co_return {};
   }
+  const auto credentials = membership_.GetCredentials(records);
+  const auto query = credentials ? GetDomainQuery((*credentials)->domain, name) : std::nullopt;
+  if (!query || query->find('@') == std::string::npos || FindAccount(records, name)) co_return {};
+  const std::vector<std::string> queries{*query};
+  const auto accounts = co_await membership_.GetBackend().FindAccounts(*credentials, queries);
+  if (!accounts) co_return DescribeFailedLookup(name, accounts.error());
+  if (accounts->front())
+    name = FindStoredName(records, FormatSid(accounts->front()->sid)).value_or(name);
+  co_return {};
+}
+
+Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& request) {
+  if (request.has_user_remove())
+    co_return co_await ResolveRemovedUser(*request.mutable_user_remove()->mutable_name());
+  const std::vector<std::string*> names = ListAccountNames(request);
+  if (names.empty()) co_return {};
+  const Records records = co_await registry_.ReadRecords();
   const auto credentials = membership_.GetCredentials(records);
   const auto is_local = [&](const std::string& name) {
     return !IsDomainAccountName(name) && FindAccount(records, name);
@@ -157,8 +178,7 @@ Task<RequestResult<>> PrincipalResolver::ImportAccounts(proto::AdminRequest& req
       } else if (auto known_name = FindStoredName(current, name)) {
         name = *std::move(known_name);
       } else if (!accounts) {
-        return FailRequest(Status::kUnexpectedIoError, "cannot look up name={:?}: {}", name,
-                           accounts.error());
+        return DescribeFailedLookup(name, accounts.error());
       }
     }
     return {};

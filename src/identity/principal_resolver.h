@@ -34,6 +34,7 @@ class PrincipalResolver final : public PrincipalLookup {
     Time expiry_time;
   };
 
+  Task<RequestResult<>> ResolveRemovedUser(std::string& name);
   std::optional<Principal> FindStoredPrincipal(const Records& records, std::string_view text) const;
   // Returns null unless the answer to `query` is cached.
   const CachedAccount* FindCachedAccount(const std::string& query) const;

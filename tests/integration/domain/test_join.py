@@ -94,3 +94,21 @@ def test_join_names_what_is_wrong_and_spares_another_servers_account(
     result = cluster.join_as("Administrator", "--name", name, "--reuse-account")
     assert result.returncode == 0, result.stderr
     assert cluster.can_log_on(request_ticket(controller, name), name, 1)
+
+
+def test_user_remove_takes_a_principal_name(member, controller, make_name):
+    name = make_name("anna")
+    controller.add_user(name)
+    member.run_cli("user", "enable", f"{name}@{DNS_DOMAIN}")
+    assert name in member.run_cli("user", "list").stdout
+    member.run_cli("user", "remove", f"{name}@{DNS_DOMAIN}")
+    assert name not in member.run_cli("user", "list").stdout
+    assert member.run_cli("user", "remove", f"{name}@{DNS_DOMAIN}", check=False).returncode == 3
+
+
+def test_rotation_without_a_controller_reports_no_denial(cluster, controller, make_name):
+    assert cluster.join_as("Administrator", "--name", make_name("files")).returncode == 0
+    with controller.pause():
+        result = cluster.run_cli("domain", "rotate-password", check=False)
+    assert result.returncode == 1, result.stderr
+    cluster.run_cli("domain", "rotate-password")

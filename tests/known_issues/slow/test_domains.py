@@ -8,8 +8,6 @@ from smb.raw_client import Status
 
 pytestmark = known_issue
 
-ACCESS_DENIED_EXIT_CODE = 5
-
 
 def test_ntlm_session_ends_after_the_domain_disables_its_user(
         member, controller, connect_socket):  # noqa: F811
@@ -23,19 +21,3 @@ def test_ntlm_session_ends_after_the_domain_disables_its_user(
     controller.run_tool("user", "disable", "alice")
     with expect_failure():
         wait_until(lambda: client.try_open("file") != Status.SUCCESS, 60, "a refusal")
-
-
-def test_user_remove_takes_a_principal_name(member, controller):  # noqa: F811
-    controller.add_user("anna")
-    member.run_cli("user", "enable", "anna@corp.test")
-    exit_code = member.run_cli("user", "remove", "anna@corp.test", check=False).returncode
-    with expect_failure():
-        assert exit_code == 0
-
-
-def test_rotation_without_a_controller_reports_no_denial(member, controller):  # noqa: F811
-    with controller.pause():
-        exit_code = member.run_cli("domain", "rotate-password", check=False).returncode
-    assert exit_code != 0
-    with expect_failure():
-        assert exit_code != ACCESS_DENIED_EXIT_CODE

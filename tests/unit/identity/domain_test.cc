@@ -172,7 +172,7 @@ TEST_F(DomainTest, DomainUserTakesNoPasswordAndIsNotTheLastAdministrator) {
 
 TEST_F(DomainTest, RotationWithALostAnswerIsCompletedWithTheSamePassword) {
   domain.loses_answers = true;
-  EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kLogonFailure);
+  EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kUnexpectedIoError);
   domain.loses_answers = false;
   EXPECT_EQ(ExecuteChange("domain_rotate_password {}"), kSuccess);
   EXPECT_EQ(domain.password, "password 1");

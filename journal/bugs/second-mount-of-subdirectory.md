@@ -16,5 +16,9 @@ An independent test of that fix found three regressions:
 
 **Test.** `test_a_second_mount_of_a_subdirectory_has_the_same_locks`, and the tests that follow it.
 
-**Open.** An incomplete search counts as no match if the capacities differ, so both shares grant a deny-all open. The expected failure is
-`test_deep_mount_of_another_capacity_has_the_same_locks`; it passes if the outer mount is small.
+An incomplete search still counted as no match if the capacities differed, as they do under a quota. `share add` now refuses after every incomplete search, and
+names both choices. A second large volume of one type therefore needs `--file-system-id`. No test can show that two large mounts are distinct: a mount of a
+subtree hides its parents, and FUSE gives no usable source in the mount table. The test is `test_a_deep_mount_of_another_capacity_gets_no_locks_of_its_own`.
+
+**Open.** Nobody can specify the ID of a volume inside a share, so its capacity still decides. Refusing it was the second regression above, and giving it the
+outer mount's ID would confuse the inode numbers of two volumes. The expected failure is `test_nested_mount_of_another_capacity_has_the_same_locks`.

@@ -377,6 +377,26 @@ def test_a_mount_that_is_too_large_to_compare_needs_an_explicit_id(
     add_share(cluster, "second", second.mount_point, "--file-system-id=77")
 
 
+def test_a_deep_mount_of_another_capacity_gets_no_locks_of_its_own(
+        mount_slow_storage, start_cluster, connect, exit_stack, tmp_path):
+    """A failing `statfs` makes the capacities differ, as a quota does on CephFS or NFS."""
+    outer = mount_slow_storage()
+    for index in range(2100):  # More entries than `share add` searches.
+        (outer.backing_directory / str(index)).touch()
+    inner = exit_stack.enter_context(
+        SlowStorage(outer.backing_directory / "teams/cad", tmp_path / "engineering"))
+    (inner.mount_point / "file").touch()
+    cluster = start_cluster(2)
+    add_share(cluster, "all", outer.mount_point)
+    with outer.add_rule("statfs", error=errno.EIO):
+        result = add_share(cluster, "cad", inner.mount_point, check=False)
+    option = f"--file-system-id={get_file_system_ids(cluster)['all']}"
+    assert result.returncode != 0 and option in result.stderr
+    add_share(cluster, "cad", inner.mount_point, option)
+    with open_exclusively(connect(cluster, 0), "all", "teams/cad/file"):
+        assert get_outcome(open_exclusively, connect(cluster, 1), "cad") == "SHARING_VIOLATION"
+
+
 def test_a_third_mount_that_matches_only_the_second_is_served(
         mount_slow_storage, start_cluster, connect, exit_stack, tmp_path):
     second, third = mount_slow_storage(), mount_slow_storage()
@@ -432,17 +452,19 @@ def test_a_nested_volume_is_served_beside_a_mount_that_cannot_be_searched(
         assert connect(cluster).listdir(share, "hr") == ["file"]
 
 
-def test_a_share_is_added_beside_a_slow_mount_of_another_capacity(
+def test_a_share_needs_an_explicit_id_beside_a_slow_mount_of_another_capacity(
         mount_slow_storage, start_cluster, exit_stack, tmp_path):
     first = mount_slow_storage()
     second = exit_stack.enter_context(
         SlowStorage(mount_tmpfs(exit_stack, tmp_path / "backing"), tmp_path / "second"))
-    for index in range(1900):
+    for index in range(2100):
         (first.backing_directory / str(index)).mkdir()
     cluster = start_cluster(1)
     add_share(cluster, "first", first.mount_point)
     first.set_delay(0.005)
-    add_share(cluster, "second", second.mount_point)
+    result = add_share(cluster, "second", second.mount_point, check=False)
+    assert result.returncode != 0 and "cannot be searched completely" in result.stderr
+    add_share(cluster, "second", second.mount_point, "--file-system-id=77")
     assert len(set(get_file_system_ids(cluster).values())) == 3
 
 

@@ -77,8 +77,7 @@ SystemResult<std::uint64_t> ReadCapacity(FileSystem& file_system, const MountEnt
   });
 }
 
-// Finds out whether one mount shows a subtree of the other. An incomplete search counts only if
-// both have the same capacity.
+// Finds out whether one mount shows a subtree of the other.
 SystemResult<SearchOutcome> CompareMounts(FileSystem& file_system, const std::string& path,
                                           const MountEntry& mount, const std::string& other_path,
                                           const MountEntry& other_mount, const MountProbe& probe) {
@@ -87,9 +86,7 @@ SystemResult<SearchOutcome> CompareMounts(FileSystem& file_system, const std::st
   const auto second = SearchForDirectory(file_system, other_path, other_mount, mount, probe);
   if (!second || second == SearchOutcome::kFound) return second;
   const bool is_complete = first == SearchOutcome::kAbsent && second == SearchOutcome::kAbsent;
-  return is_complete || ReadCapacity(file_system, mount) != ReadCapacity(file_system, other_mount)
-             ? SearchOutcome::kAbsent
-             : SearchOutcome::kIncomplete;
+  return is_complete ? SearchOutcome::kAbsent : SearchOutcome::kIncomplete;
 }
 
 // Only one device may have an ID without being recorded as a second mount. Returns a root of that
@@ -230,10 +227,15 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
     if (!outcome) return fail(DescribeRoot(*root), outcome.error());
     if (outcome == SearchOutcome::kFound) return find_first_mount(*root);
     // Nobody can specify a nested volume's ID. It shares that of the mount that contains it.
-    if (outcome == SearchOutcome::kIncomplete &&
-        (!subject.IsNested() || mount.id == own_mount.parent_id)) {
-      undecided_root = root;
+    if (outcome != SearchOutcome::kIncomplete ||
+        (subject.IsNested() && mount.id != own_mount.parent_id)) {
+      continue;
     }
+    // A subtree with a quota has its own capacity, so that decides only for a root that has to be
+    // served without an administrator: a nested volume, or an existing share.
+    const bool can_refuse = !subject.IsNested() && root->file_system_id != subject.file_system_id;
+    if (can_refuse || ReadCapacity(file_system, mount) == ReadCapacity(file_system, own_mount))
+      undecided_root = root;
   }
   if (undecided_root != nullptr && subject.IsNested()) return find_first_mount(*undecided_root);
   if (undecided_root != nullptr) {

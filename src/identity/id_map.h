@@ -19,6 +19,9 @@ inline constexpr std::uint32_t kLastAllocatedId = 2'146'999'999;
 
 // "nobody" and "nogroup".
 inline constexpr std::uint32_t kAnonymousId = 65534;
+// The GID of a share that gives its users no group. It is outside the usual ranges of ID mappings,
+// so only the files that such a share has created have it.
+inline constexpr std::uint32_t kNoShareGid = 2147483646;
 
 // No client acts with root's UID or GID. Release 0.1.0 could store either.
 constexpr std::uint32_t SquashRootUid(std::uint32_t uid) {

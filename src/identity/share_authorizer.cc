@@ -96,10 +96,14 @@ Result<ShareGrant> ShareAuthorizer::AuthorizeUser(const Records& records, const 
   const std::uint32_t gid = SquashRootGid(share.gid());
   if (user.IsGuest()) {
     if (!share.allows_guests() || share.has_home_directories()) return Fail(Status::kAccessDenied);
-    return ShareGrant{
-        cached->share, !share.allows_guest_writes(),
-        std::make_shared<const access::Token>(TokenOptions{
-            .user_sid = kAnonymousSid, .uid = kAnonymousId, .gid = gid, .is_guest = true})};
+    return ShareGrant{cached->share, !share.allows_guest_writes(),
+                      std::make_shared<const access::Token>(TokenOptions{
+                          .user_sid = kAnonymousSid,
+                          .uid = kAnonymousId,
+                          .gid = gid,
+                          .supplementary_gids = gid == kNoShareGid ? std::vector{kAnonymousId}
+                                                                   : std::vector<std::uint32_t>(),
+                          .is_guest = true})};
   }
   access::TokenPointer token = FindToken(records, user, gid, token_revision);
   const Access access =

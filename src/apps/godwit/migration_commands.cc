@@ -176,7 +176,7 @@ class Applier {
     }
     if (existing.recycle_days() == 0) fields.set_recycle_days(share.recycle_days);
     // By default every user would get the directory's group, which Samba gives only its members.
-    if (entry == shares_.end() || share.group.empty()) fields.set_gid(identity::kAnonymousId);
+    if (entry == shares_.end() || share.group.empty()) fields.set_gid(identity::kNoShareGid);
     fields.set_checks_traversal(true);  // As Samba does.
     fields.set_allows_guests(share.guest_access != GuestAccess::kNone);
     fields.set_allows_guest_writes(share.guest_access == GuestAccess::kWrite);

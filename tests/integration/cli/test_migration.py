@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from local_cluster import run_program
+from name_helpers import get_status, read_file, write_file
+from smb.samba_programs import run_smbclient
 
 SAMPLE = (Path(__file__).parents[1] / "samples/smb.conf").read_text()
 IGNORE_SHARESEC = "--ignore=sharesec"  # Only root can read the database of this host's Samba.
@@ -177,7 +179,7 @@ def test_apply_gives_no_user_the_group_of_the_directory(start_cluster):
     os.chown(directory, -1, os.getegid() or 4000)
     run_apply(cluster, input=f"[hr]\npath = {directory}")
     shares = json.loads(cluster.run_cli("share", "list", "--json").stdout)
-    assert [share["gid"] for share in shares if share["name"] == "hr"] == [65534]
+    assert [share["gid"] for share in shares if share["name"] == "hr"] == [2147483646]
 
 
 def test_apply_restricts_an_existing_share_as_a_new_one(start_cluster):
@@ -354,3 +356,29 @@ def test_homes_recycle_bin_and_veto_files_are_carried_over(start_cluster):
             for share in shares] == [(False, 0, []), (True, 3650, ["*.locky", "a?b"])]
     result = run_apply(cluster, "--ignore", "veto files", check=False, input="[data]\n" + settings)
     assert result.returncode == 9 and "a share with this name has path=" in result.stdout
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="files of several users need root")
+def test_only_guests_have_the_group_nogroup(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("user", "add", "bob", input="password")
+    directory = cluster.share_directory.with_name("old")
+    directory.mkdir()
+    directory.chmod(0o777)
+    (directory / "file").write_text("confidential")
+    os.chown(directory / "file", 4000, 65534)
+    (directory / "file").chmod(0o660)
+    run_apply(cluster, input=f"[old]\npath = {directory}\nread only = no\nguest ok = yes\n")
+    session = connect(cluster, user="bob", password="password")
+    assert get_status(read_file, session, "file", "old") == "ACCESS_DENIED"
+    write_file(session, "own", b"saved", "old")
+    assert "confidential" in run_smbclient(
+        cluster, "get file -", credentials=("GUEST", ""), share="old")
+
+
+def test_plan_gives_a_reason_for_each_module():
+    line = "vfs objects = recycle full_audit /lib/fruit.so"
+    reason = run_plan(f"[old]\npath = /srv\n{line}\n").stdout.split(line)[1]
+    assert "`recycle` becomes --recycle-days" in reason
+    assert "`full_audit` is replaced by `godwit audit`" in reason
+    assert "`fruit` has no replacement" in reason

@@ -5,12 +5,9 @@ import os
 import pytest
 
 from expected_failure import expect_failure, known_issue
-from local_cluster import run_program
-from name_helpers import get_status, read_file, write_file
+from name_helpers import get_status, write_file
 
 pytestmark = known_issue
-
-NOBODY_ID = 65534
 
 
 @pytest.fixture
@@ -30,29 +27,9 @@ def migrate_share(start_cluster, connect, tmp_path):
     return migrate
 
 
-def test_migration_gives_nobody_the_group_nogroup(migrate_share, tmp_path):
-    directory = tmp_path / "share"
-    directory.mkdir()
-    directory.chmod(0o755)
-    (directory / "file").write_text("confidential")
-    os.chown(directory / "file", NOBODY_ID, NOBODY_ID)
-    (directory / "file").chmod(0o660)
-    status = get_status(read_file, migrate_share(directory), "file", "old")
-    with expect_failure():
-        assert status != "SUCCESS"
-
-
 def test_migration_admits_no_user_without_a_directory(migrate_share, tmp_path):
     directory = tmp_path / "share"
     directory.mkdir()
     status = get_status(write_file, migrate_share(directory / "%U"), "file", b"new", "old")
     with expect_failure():
         assert status != "SUCCESS"
-
-
-def test_plan_gives_a_reason_for_each_module():
-    text = "[old]\npath = /srv\nvfs objects = recycle full_audit\n"
-    output = run_program("godwit", "migrate", "plan", "-", input=text, check=False).stdout
-    [_, reasons] = output.split("vfs objects = recycle full_audit", 1)
-    with expect_failure():
-        assert "audit" in reasons

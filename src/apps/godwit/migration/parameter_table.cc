@@ -5,6 +5,7 @@
 #include <utility>
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 namespace godwit::cli::migration {
 namespace {
@@ -79,7 +80,6 @@ constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
      "new files inherit their directory's ACL, or else its permission bits"},
     {"storedosattributes easupport ntaclsupport mapaclinherit",
      "not needed: ACLs and attributes are always stored, in Samba's formats"},
-    {"vfsobjects", "Godwit has no modules; it reads what acl_xattr has stored"},
     {"locking strictlocking posixlocking blockinglocks kernelsharemodes",
      "not needed: locks and share modes always apply, on all nodes"},
     {"browseable browsable accessbasedshareenum", "each user sees the shares that it may read"},
@@ -87,6 +87,28 @@ constexpr std::pair<KeyList, std::string_view> kExplanations[] = {
     {"include configfile configbackend registryshares",
      "this command reads neither the registry nor a file whose name has a variable; pass it the "
      "output of `testparm -s`, with --ignore include"}};
+
+constexpr std::pair<KeyList, std::string_view> kModuleExplanations[] = {
+    {"recycle", "becomes --recycle-days 3650, in the directory #recycle"},
+    {"acl_xattr streams_xattr", "is not needed, and what it has stored is read"},
+    {"fileid", "is not needed"},
+    {"audit extd_audit full_audit", "is replaced by `godwit audit`, which has fixed events"},
+    {"shadow_copy shadow_copy2 snapper", "is replaced by smb.snapshot_directory"},
+    {"ceph_snapshots", "is not needed, since CephFS's snapshots are previous versions"},
+    {"default_quota", "is replaced by `godwit quota set`"}};
+
+std::string ExplainModules(const std::string& modules) {
+  std::string text = "Godwit has no modules";
+  for (const std::string& module : SplitList(modules)) {
+    const std::string name = GetModuleName(module);
+    const auto* const entry = std::ranges::find_if(
+        kModuleExplanations, [&](const auto& each) { return HasKey(each.first, name); });
+    text +=
+        fmt::format("; `{}` {}", name,
+                    entry == std::end(kModuleExplanations) ? "has no replacement" : entry->second);
+  }
+  return text;
+}
 
 }  // namespace
 
@@ -162,14 +184,11 @@ bool ProtectsData(const Parameter& parameter) {
              key);
 }
 
-std::string_view ExplainOmission(const Parameter& parameter) {
-  if (parameter.key.starts_with("recycle:") ||
-      (ResolveSynonym(parameter.key) == "vfsobjects" && HasModule(parameter.value, "recycle"))) {
-    return "Godwit has no modules; `recycle` becomes --recycle-days 3650, in the directory "
-           "#recycle";
-  }
+std::string ExplainOmission(const Parameter& parameter) {
+  if (ResolveSynonym(parameter.key) == "vfsobjects") return ExplainModules(parameter.value);
+  if (parameter.key.starts_with("recycle:")) return ExplainModules("recycle");
   for (const auto& [keys, explanation] : kExplanations) {
-    if (HasKey(keys, ResolveSynonym(parameter.key))) return explanation;
+    if (HasKey(keys, ResolveSynonym(parameter.key))) return std::string(explanation);
   }
   if (parameter.key.starts_with("shadow:"))
     return "set smb.snapshot_directory; any name of a snapshot is accepted";

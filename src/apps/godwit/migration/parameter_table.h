@@ -23,7 +23,7 @@ bool ProtectsData(const Parameter& parameter);
 bool AppliesToServer(std::string_view key);
 
 // Returns why a parameter is not carried over, and what replaces it.
-std::string_view ExplainOmission(const Parameter& parameter);
+std::string ExplainOmission(const Parameter& parameter);
 
 // Returns true if `modules`, a value of `vfs objects`, has the module `name`.
 bool HasModule(const std::string& modules, std::string_view name);

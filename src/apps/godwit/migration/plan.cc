@@ -123,7 +123,7 @@ class Planner {
       if (CanRestrictAccess(key)) parameters[key] = &parameter;
       if (is_global) globals_[key] = &parameter;
       if (key == "winbindseparator" || key == "restrictanonymous") return {};
-      Omit(parameter, std::string(ExplainOmission(parameter)));
+      Omit(parameter, ExplainOmission(parameter));
     }
     return {};
   }

@@ -6,6 +6,10 @@
 
 **Cause.** The ID is a hash of the handle, so that any node can resolve it without state.
 
-**Open.** Not attempted.
+**Fix.** A listing and a close both read all handles, so both compute one assignment: every handle whose hash is not unique gets
+another, with a counter in it. Probing for the next free ID was rejected: after the first handle's close the second would inherit
+its ID, and an administrator with an older list would close the wrong file. Now such an ID is not found until the list is refreshed.
 
-**Expected failure.** `test_listed_file_ids_are_distinct`.
+**Cost.** A hash table of all handles for each such call.
+
+**Test.** `CollidingHandlesGetIdsThatNeitherInherits`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include "file_store/names.h"
@@ -69,9 +70,9 @@ Structure DescribeSession(std::uint32_t level, const Session& session) {
 
 bool IsFileLevel(std::uint32_t level) { return level == 2 || level == 3; }
 
-Structure DescribeHandle(std::uint32_t level, const Session& session, const Handle& handle) {
+Structure DescribeHandle(std::uint32_t level, const Session& session, const Handle& handle,
+                         std::uint32_t id) {
   constexpr std::uint32_t kReadAndWriteBits = 0x3;
-  const std::uint32_t id = MakeId(session, handle.id());
   if (level == 2) return {id};
   const auto lock_count =
       std::ranges::count(handle.locks(), 0, &proto::InspectResponse::Lock::ticket_size);
@@ -79,22 +80,17 @@ Structure DescribeHandle(std::uint32_t level, const Session& session, const Hand
           GetWindowsPath(handle), session.user()};
 }
 
-// Returns the session of the handle with `file_id`, without its other handles. If two handles have
-// that ID, it selects neither.
+// Returns the session of the handle with `file_id`, without its other handles.
 Task<Result<Session, NetError>> FindHandle(const AdminCall& administer, std::uint32_t file_id) {
   const auto sessions = co_await FetchSessions(administer, InspectRequest::HANDLES);
   if (!sessions) co_return Fail(sessions.error());
-  std::optional<Session> found;
-  for (const Session& session : *sessions) {
-    for (const Handle& handle : session.handles()) {
-      if (MakeId(session, handle.id()) != file_id) continue;
-      if (found) co_return Fail(NetError::kInvalidParameter);
-      found.emplace(session).clear_handles();
-      *found->add_handles() = handle;
-    }
-  }
-  if (!found) co_return Fail(NetError::kFileIdNotFound);
-  co_return *std::move(found);
+  const std::vector<OpenFile> files = AssignFileIds(*sessions);
+  const auto file = std::ranges::find(files, file_id, &OpenFile::id);
+  if (file == files.end()) co_return Fail(NetError::kFileIdNotFound);
+  Session found = *file->session;
+  found.clear_handles();
+  *found.add_handles() = *file->handle;
+  co_return found;
 }
 
 // Succeeds too if its client has closed it meanwhile.
@@ -139,6 +135,28 @@ Task<NetError> FetchOmittedHandles(const AdminCall& administer, Session& session
 }
 
 }  // namespace
+
+// All files with one hash get another, so that the ID of a closed file never passes to one of them.
+std::vector<OpenFile> AssignFileIds(const SessionList& sessions) {
+  std::vector<OpenFile> files;
+  for (const Session& session : sessions) {
+    for (const Handle& handle : session.handles())
+      files.push_back({&session, &handle, MakeId(session, handle.id())});
+  }
+  std::vector<OpenFile*> pending;
+  pending.reserve(files.size());
+  for (OpenFile& file : files) pending.push_back(&file);
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> counts(files.size());
+  // A listing could have one handle twice, so the attempts are limited.
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt = 1; attempt < kMaxAttemptCount && !pending.empty(); ++attempt) {
+    for (const OpenFile* file : pending) ++counts[file->id];
+    std::erase_if(pending, [&](const OpenFile* file) { return counts[file->id] == 1; });
+    for (OpenFile* file : pending)
+      file->id = MakeId(*file->session, fmt::format("{} {}", file->handle->id(), attempt));
+  }
+  return files;
+}
 
 NetError ToNetError(Status status) {
   if (status == Status::kAccessDenied) return NetError::kAccessDenied;
@@ -235,13 +253,13 @@ Task<CallResult> EnumerateFiles(NdrReader reader, const AdminCall& administer) {
   if (reader.HasFailed()) co_return Fail(Fault::kBadStubData);
   if (!IsFileLevel(request.level))
     co_return EncodeEnumeration(request, Fail(NetError::kInvalidLevel));
-  const auto sessions = co_await FindSessions(administer, InspectRequest::HANDLES, "", user);
+  const auto sessions = co_await FetchSessions(administer, InspectRequest::HANDLES);
   co_return EncodeEnumeration(request, sessions.map([&](const SessionList& list) {
     std::vector<Structure> structures;
-    for (const Session& session : list) {
-      for (const Handle& handle : session.handles()) {
-        if (prefix.empty() || FoldName(GetWindowsPath(handle)).starts_with(prefix))
-          structures.push_back(DescribeHandle(request.level, session, handle));
+    for (const auto& [session, handle, id] : AssignFileIds(list)) {
+      if (MatchesFilter(user, session->user()) &&
+          (prefix.empty() || FoldName(GetWindowsPath(*handle)).starts_with(prefix))) {
+        structures.push_back(DescribeHandle(request.level, *session, *handle, id));
       }
     }
     return structures;
@@ -255,7 +273,7 @@ Task<CallResult> DescribeFile(NdrReader reader, const AdminCall& administer) {
   if (!IsFileLevel(level)) co_return EncodeInformation(level, Fail(NetError::kInvalidLevel));
   const auto found = co_await FindHandle(administer, file_id);
   co_return EncodeInformation(level, found.map([&](const Session& session) {
-    return std::vector<Structure>{DescribeHandle(level, session, session.handles(0))};
+    return std::vector<Structure>{DescribeHandle(level, session, session.handles(0), file_id)};
   }));
 }
 

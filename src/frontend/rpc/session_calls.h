@@ -20,6 +20,16 @@ using AdminCall = std::function<Task<Result<proto::AdminResponse>>(const proto::
 
 using SessionList = std::vector<proto::InspectResponse::Session>;
 
+struct OpenFile {
+  const proto::InspectResponse::Session* session = nullptr;
+  const proto::InspectResponse::Handle* handle = nullptr;
+  std::uint32_t id = 0;
+};
+
+// Gives each handle of `sessions`, which are all of the cluster's, a distinct ID. That is a hash,
+// and changes only when a handle with the same hash is opened or closed.
+std::vector<OpenFile> AssignFileIds(const SessionList& sessions);
+
 NetError ToNetError(Status status);
 
 // Fails with kRetry if a node does not answer, because no response can say that a list is partial.

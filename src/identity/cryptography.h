@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace godwit::identity {
 
@@ -17,8 +18,8 @@ class Cryptography {
   // A deliberately slow hash that does not use the secret. Blocks, so it runs in a Storage job.
   virtual std::string DeriveKey(std::string_view password, std::string_view salt) = 0;
 
-  // Uses the first secret.
-  virtual std::string ComputeKeyedHash(std::string_view data) = 0;
+  // Returns one hash for each secret, in their order.
+  virtual std::vector<std::string> ComputeKeyedHashes(std::string_view data) = 0;
 
   // `password` is UTF-8.
   virtual std::string ComputeNtHash(std::string_view password) = 0;

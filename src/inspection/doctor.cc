@@ -73,9 +73,15 @@ Task<Report> Doctor::FindProblems() {
     examination_->examined_nodes.insert(member.id);
   }
   co_await CheckDiagnoses();
-  co_await CheckClocks();
   co_await CheckCoherence();
   co_await CheckVolumes();
+  // Its request needs no storage, so it tells a silent member from one with a blocked volume.
+  co_await CheckClocks();
+  for (const NodeId node : examination_->unfinished_nodes) {
+    if (!examination_->examined_nodes.contains(node)) continue;
+    AddProblem(Problem::STORAGE, node, "it answers, but has not examined its volumes in time",
+               "repair the volume that blocks its host's calls, or reduce its load");
+  }
   Report report = std::move(examination_->report);
   for (const NodeId node : examination_->silent_nodes) report.add_silent_node_ids(ToInteger(node));
   for (const NodeId node : examination_->examined_nodes) {
@@ -87,14 +93,11 @@ Task<Report> Doctor::FindProblems() {
 }
 
 Task<Poll::Responses> Doctor::AskMembers(Message request) {
-  co_return RecordOutcome(co_await AskAllMembers(poll_, std::move(request)));
-}
-
-Poll::Responses Doctor::RecordOutcome(Poll::Outcome outcome) {
+  Poll::Outcome outcome = co_await AskAllMembers(poll_, std::move(request));
   for (const Member member : outcome.silent_members) examination_->silent_nodes.insert(member.id);
   std::erase_if(examination_->examined_nodes,
                 [&](NodeId node) { return !outcome.responses.contains(node); });
-  return std::move(outcome.responses);
+  co_return std::move(outcome.responses);
 }
 
 // Returns the merged diagnoses of all batches. `timeout` applies to each batch.
@@ -109,9 +112,14 @@ Task<Poll::Responses> Doctor::CollectBatches(std::string* (Message::*get_root_ke
   };
   Poll::Responses merged;
   while (!root_keys.empty()) {
-    const auto responses = RecordOutcome(co_await poll_.AskMembers(make_request, timeout));
+    const Poll::Outcome outcome = co_await poll_.AskMembers(make_request, timeout);
+    for (const Member member : outcome.silent_members)
+      examination_->unfinished_nodes.insert(member.id);
+    std::erase_if(examination_->examined_nodes, [&](NodeId node) {
+      return !outcome.responses.contains(node) && !examination_->unfinished_nodes.contains(node);
+    });
     root_keys.clear();
-    for (const auto& [node, response] : responses) {
+    for (const auto& [node, response] : outcome.responses) {
       merged[node].MergeFrom(response);
       const std::string& next_key = response.diagnosis().next_root_key();
       if (!next_key.empty()) root_keys[node] = next_key;
@@ -203,8 +211,9 @@ Task<proto::NodeDiagnosis> Doctor::ProbeVolumes(std::string first_root_key) {
 }
 
 Task<> Doctor::CheckVolumes() {
-  const Duration timeout =
-      examination_->silent_nodes.empty() ? kVolumeProbeTimeout : kResponseTimeout;
+  const bool has_timed_out =
+      !examination_->silent_nodes.empty() || !examination_->unfinished_nodes.empty();
+  const Duration timeout = has_timed_out ? kResponseTimeout : kVolumeProbeTimeout;
   for (const auto& [node, response] :
        co_await CollectBatches(&Message::mutable_probe_volumes, timeout)) {
     examination_->report.mutable_problems()->MergeFrom(response.diagnosis().problems());

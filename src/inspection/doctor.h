@@ -47,12 +47,12 @@ class Doctor {
   struct Examination {
     Report report;
     std::set<NodeId> silent_nodes;
+    std::set<NodeId> unfinished_nodes;  // They have missed the timeout of a batch.
     std::set<NodeId> examined_nodes;
     std::map<NodeId, Duration> min_clock_offsets;
   };
 
   Task<Poll::Responses> AskMembers(Message request);
-  Poll::Responses RecordOutcome(Poll::Outcome outcome);
   Task<Poll::Responses> CollectBatches(std::string* (Message::*get_root_key)(), Duration timeout);
   Task<> CheckDiagnoses();
   Task<> CheckVolumes();

@@ -83,6 +83,9 @@ Task<sessions::AdminResult> AccessControl::Administer(const sessions::User& user
   }
   if (request.has_quota_set()) co_return co_await maintenance_.SetQuota(request.quota_set());
   if (request.has_quota_list()) co_return co_await maintenance_.ListQuotas(request.quota_list());
+  if (request.has_reseal() && request.reseal().start_after().empty()) {
+    if (auto resealed = co_await settings_.ResealFenceTests(); !resealed) co_return resealed;
+  }
   if (identity::IsIdentityRequest(request)) co_return co_await identities_.ExecuteRequest(request);
   if (request.has_dfs()) co_return co_await ExecuteDfsRequest(files_, identities_, request.dfs());
   if (request.has_node_action())

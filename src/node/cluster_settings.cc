@@ -18,6 +18,8 @@ Task<> IgnoreResult(Task<Value> task) {
   std::ignore = co_await std::move(task);
 }
 
+std::string FormatFenceTestKey(NodeId id) { return fmt::format("{}{}", kFenceTestPrefix, id); }
+
 auto FailWithoutDaemon() { return FailRequest(Status::kNotSupported, "this node has no daemon"); }
 
 }  // namespace
@@ -94,21 +96,34 @@ Task<sessions::AdminResult> ClusterSettings::SetSetting(const proto::SettingSetR
 Task<sessions::AdminResult> ClusterSettings::TestFencing(std::uint32_t node_id) {
   if (daemon_ == nullptr) co_return FailWithoutDaemon();
   const auto id = static_cast<NodeId>(std::min<std::size_t>(node_id, kMaxNodeCount));
-  std::map<NodeId, std::string> digests = daemon_->GetFencingDigests();
+  FencingDigests digests = daemon_->GetFencingDigests();
   if (const auto tested = co_await cluster_.TestFenceAgent(id); !tested) {
     co_return Fail(tested.error());
   }
-  co_return co_await WriteEntry(fmt::format("{}{}", kFenceTestPrefix, id), digests[id]);
+  co_return co_await WriteEntry(FormatFenceTestKey(id),
+                                digests.contains(id) ? digests[id].front() : "");
+}
+
+Task<sessions::AdminResult> ClusterSettings::ResealFenceTests() {
+  if (daemon_ == nullptr) co_return proto::AdminResponse();
+  for (const auto& [id, digests] : daemon_->GetFencingDigests()) {
+    const std::string key = FormatFenceTestKey(id);
+    const auto tested = co_await databases_.ReadValue(persistent::kReservedDatabase, key);
+    if (!tested || tested == digests.front() || std::ranges::count(digests, *tested) == 0) continue;
+    if (auto written = co_await WriteEntry(key, digests.front()); !written) co_return written;
+  }
+  co_return proto::AdminResponse();
 }
 
 void ClusterSettings::AddFencingWarning(proto::InspectResponse& report) const {
   if (daemon_ == nullptr || report.examined_node_ids().empty()) return;
   SettingValues tested_digests = ReadEntries(kFenceTestPrefix);
-  std::map<NodeId, std::string> digests = daemon_->GetFencingDigests();
+  FencingDigests digests = daemon_->GetFencingDigests();
   std::vector<std::uint32_t> untested_ids;
   for (const std::uint32_t id : report.examined_node_ids()) {
-    const std::string& digest = digests[static_cast<NodeId>(id)];
-    if (!digest.empty() && digest != tested_digests[fmt::to_string(id)]) untested_ids.push_back(id);
+    const std::vector<std::string>& valid = digests[static_cast<NodeId>(id)];
+    if (!valid.empty() && std::ranges::count(valid, tested_digests[fmt::to_string(id)]) == 0)
+      untested_ids.push_back(id);
   }
   // A test needs another node to run the agent.
   if (untested_ids.empty() || digests.size() == 1) return;

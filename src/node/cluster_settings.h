@@ -39,6 +39,8 @@ class ClusterSettings {
   Task<sessions::AdminResult> SetSetting(const proto::SettingSetRequest& request);
 
   Task<sessions::AdminResult> TestFencing(std::uint32_t node_id);
+  // Renews the digests of the valid tests with the first cluster secret.
+  Task<sessions::AdminResult> ResealFenceTests();
   // Warns of the examined nodes that have passed no test with their present agent and parameters.
   void AddFencingWarning(proto::InspectResponse& report) const;
   // Reports a stored password that this node's secrets do not decrypt.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -12,6 +13,9 @@ namespace godwit::node {
 
 // Values as an administrator types them, by key.
 using SettingValues = std::map<std::string, std::string>;
+
+// For each node, one digest for each cluster secret, in their order.
+using FencingDigests = std::map<NodeId, std::vector<std::string>>;
 
 // What an administrator's requests need of the process around a node. Called on the record loop.
 class DaemonControl {
@@ -28,8 +32,8 @@ class DaemonControl {
   virtual Task<proto::NodeActionResponse::Outcome> RunAction(
       proto::NodeActionRequest::Action action) = 0;
 
-  // Returns a digest of the agent and the parameters that fence each node; empty without an agent.
-  virtual std::map<NodeId, std::string> GetFencingDigests() const = 0;
+  // Returns digests of the agent and the parameters that fence each node; empty without an agent.
+  virtual FencingDigests GetFencingDigests() const = 0;
 
   virtual void HandleView(const cluster_log::View& view) = 0;
 };

@@ -6,6 +6,7 @@ import tomllib
 
 import pytest
 
+from administration.helpers import make_set_arguments, write_script
 from local_cluster import run_program, wait_until
 
 
@@ -65,3 +66,33 @@ def test_node_is_added_after_another_was_retired(start_cluster, edited_ids):
     nodes = tomllib.loads((directory / "3/godwitd.toml").read_text())["nodes"]
     assert [node["id"] for node in nodes] == [1, 2, 3]
     assert len({(directory / f"{node_id}/cluster.secret").read_text() for node_id in (1, 3)}) == 1
+
+
+def test_fence_tests_outlast_a_new_secret(start_cluster, tmp_path):
+    def has_warning():
+        return "no test has fenced" in cluster.run_cli("doctor", check=False).stdout
+
+    def install_secrets(*lines):
+        for path in cluster.directory.glob("nodes/*/cluster.secret"):
+            path.write_text("\n".join(lines))
+        cluster.run_cli("node", "restart", "--all")
+
+    agent = write_script(tmp_path / "agent", "true")
+    cluster = start_cluster(2, restart=True, arguments=make_set_arguments(
+        "cluster.fencing=command", f'cluster.fence_agent=["{agent}"]'))
+    for node_id in range(2):
+        pid = cluster.get_node_status(node_id)["pid"]
+        write_script(agent, f"grep -qx nodename={node_id} && kill -KILL {pid}")
+        cluster.run_cli("node", "drain", node_id)
+        cluster.run_cli("fence", "test", node_id)
+        wait_until(lambda: cluster.get_node_status(node_id)["state"] == "drained")
+        cluster.run_cli("node", "enable", node_id)
+    assert not has_warning()
+    old_secret = (cluster.directory / "nodes/0/cluster.secret").read_text().strip()
+    new_secret = secrets.token_hex(32)
+    install_secrets(old_secret, new_secret)
+    install_secrets(new_secret, old_secret)
+    assert not has_warning()
+    cluster.run_cli("user", "reseal")
+    install_secrets(new_secret)
+    assert not has_warning()

@@ -22,13 +22,15 @@ class FakeCryptography final : public identity::Cryptography {
     return fmt::format("{}{}", salt, password);
   }
 
-  std::string ComputeKeyedHash(std::string_view data) override {
-    return prefix_ + std::string(data);
+  std::vector<std::string> ComputeKeyedHashes(std::string_view data) override {
+    return {prefix_ + std::string(data)};
   }
 
   std::string ComputeNtHash(std::string_view password) override { return std::string(password); }
 
-  std::string SealNtHash(std::string_view nt_hash) override { return ComputeKeyedHash(nt_hash); }
+  std::string SealNtHash(std::string_view nt_hash) override {
+    return prefix_ + std::string(nt_hash);
+  }
 
   std::optional<std::string> UnsealNtHash(std::string_view sealed) override {
     if (!sealed.starts_with(prefix_)) return std::nullopt;

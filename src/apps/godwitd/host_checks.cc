@@ -36,7 +36,7 @@ std::string DescribeNode(const Configuration& configuration, NodeId id) {
 
 // For values that can contain a password. It depends on the cluster secret too.
 std::string ComputeDigest(identity::Cryptography& cryptography, const auto& value) {
-  const std::string hash = cryptography.ComputeKeyedHash(fmt::format("doctor {}", value));
+  const std::string hash = cryptography.ComputeKeyedHashes(fmt::format("doctor {}", value)).front();
   return "digest " + boost::algorithm::hex_lower(hash.substr(0, 4));
 }
 

@@ -80,12 +80,12 @@ Task<Outcome> Reconfigurator::RunAction(proto::NodeActionRequest::Action action)
   co_return outcome;
 }
 
-std::map<NodeId, std::string> Reconfigurator::GetFencingDigests() const {
-  std::map<NodeId, std::string> digests;
+node::FencingDigests Reconfigurator::GetFencingDigests() const {
+  node::FencingDigests digests;
   if (effective_.host.fence_agent.empty()) return digests;
   auto parameters = effective_.host.fence_parameters;
   for (const NodeId id : node_ids_) {
-    digests[id] = cryptography_.ComputeKeyedHash(
+    digests[id] = cryptography_.ComputeKeyedHashes(
         fmt::format("fence test {} {}", effective_.host.fence_agent, parameters[id]));
   }
   return digests;

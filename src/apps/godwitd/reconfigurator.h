@@ -43,7 +43,7 @@ class Reconfigurator final : public node::DaemonControl {
   node::SettingValues GetEffectiveSettings() const override;
   Task<proto::NodeActionResponse::Outcome> RunAction(
       proto::NodeActionRequest::Action action) override;
-  std::map<NodeId, std::string> GetFencingDigests() const override;
+  node::FencingDigests GetFencingDigests() const override;
   void HandleView(const cluster_log::View& view) override;
 
  private:

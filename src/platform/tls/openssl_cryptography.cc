@@ -59,9 +59,9 @@ std::string ComputeNtHash(std::string_view password) {
   return hash;
 }
 
-OpenSslCryptography::OpenSslCryptography(const std::vector<std::string>& cluster_secrets)
-    : hash_key_(ComputeHmac(cluster_secrets.at(0), "keyed_hash")) {
+OpenSslCryptography::OpenSslCryptography(const std::vector<std::string>& cluster_secrets) {
   for (const std::string& secret : cluster_secrets) {
+    hash_keys_.push_back(ComputeHmac(secret, "keyed_hash"));
     wrap_keys_.push_back(ComputeHmac(secret, "sealed_nt_hash"));
     secret_wrap_keys_.push_back(ComputeHmac(secret, "sealed_secret"));
   }
@@ -84,8 +84,11 @@ std::string OpenSslCryptography::DeriveKey(std::string_view password, std::strin
   return key;
 }
 
-std::string OpenSslCryptography::ComputeKeyedHash(std::string_view data) {
-  return ComputeHmac(hash_key_, data);
+std::vector<std::string> OpenSslCryptography::ComputeKeyedHashes(std::string_view data) {
+  std::vector<std::string> hashes;
+  hashes.reserve(hash_keys_.size());
+  for (const std::string& key : hash_keys_) hashes.push_back(ComputeHmac(key, data));
+  return hashes;
 }
 
 std::string OpenSslCryptography::SealNtHash(std::string_view nt_hash) {

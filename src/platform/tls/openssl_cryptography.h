@@ -18,7 +18,7 @@ class OpenSslCryptography final : public identity::Cryptography {
   std::string GenerateRandomBytes(std::size_t size) override;
   // Computes on a thread of low priority.
   std::string DeriveKey(std::string_view password, std::string_view salt) override;
-  std::string ComputeKeyedHash(std::string_view data) override;
+  std::vector<std::string> ComputeKeyedHashes(std::string_view data) override;
   std::string ComputeNtHash(std::string_view password) override {
     return platform::ComputeNtHash(password);
   }
@@ -28,7 +28,7 @@ class OpenSslCryptography final : public identity::Cryptography {
   std::optional<std::string> UnsealSecret(std::string_view sealed) override;
 
  private:
-  const std::string hash_key_;
+  std::vector<std::string> hash_keys_;
   std::vector<std::string> wrap_keys_;  // For NT hashes.
   std::vector<std::string> secret_wrap_keys_;
 };

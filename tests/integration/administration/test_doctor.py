@@ -129,3 +129,16 @@ def test_different_cluster_secret(degraded_cluster, start_daemon):
     (degraded_cluster.directory / "nodes/2/cluster.secret").write_text("x" * 32)
     start_daemon()
     assert_only_problem(degraded_cluster, "configuration", 2, 'cluster.secret_file is "digest')
+
+
+@pytest.mark.parametrize("operation", ["getxattr", "create"])
+def test_blocked_volume_is_no_silent_node(mount_slow_storage, start_cluster, operation):
+    """`getxattr` blocks the check of a share's directory, and `create` the probe of its volume."""
+    storage = mount_slow_storage()
+    cluster = start_cluster(2)
+    cluster.run_cli("share", "add", "second", storage.mount_point)
+    with storage.add_rule(operation, block=True):
+        problems = query_cli(cluster, "doctor", exit_code=10)["problems"]
+    assert {problem["check"] for problem in problems} == {"storage"}, problems
+    assert {problem["node"] for problem in problems
+            if "has not examined its volumes" in problem["description"]} == {0, 1}

@@ -13,7 +13,7 @@ TEST(OpenSslCryptographyTest, HashesAreStable) {
   OpenSslCryptography cryptography({"secret"});
   EXPECT_EQ(hex_lower(cryptography.DeriveKey("password", "salt")),
             "4bc0fd507e93a600768021341ec726c57c00cb55a4702a1650131365500cf471");
-  EXPECT_EQ(hex_lower(cryptography.ComputeKeyedHash("data")),
+  EXPECT_EQ(hex_lower(cryptography.ComputeKeyedHashes("data").front()),
             "87c6accc33dcbdafdfc8e35ffb8ea2d9879679a4a5db8cb735056bf3fe0c46ee");
 }
 

@@ -193,7 +193,7 @@ class Daemon {
     std::jthread signal_thread([this] { HandleSignals(); });
     std::thread([this] {
       pthread_setname_np(pthread_self(), "record");  // The threads of the loop inherit it.
-      record_.storage.RunLoop();
+      record_.storage.RunLoop(platform::UseHugePages);
       LeaveCluster();
     }).detach();
     pthread_setname_np(signal_thread.native_handle(), "signal");

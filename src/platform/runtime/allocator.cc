@@ -1,8 +1,10 @@
 #include "platform/runtime/allocator.h"
 
+#include <array>
 #include <cstdint>
 
 #include <mimalloc.h>
+#include <sys/mman.h>
 
 #include "platform/runtime/block_cache.h"
 
@@ -16,6 +18,26 @@ enum class CacheState : std::uint8_t { kUnused, kOpen, kClosed };
 // These two have no destructor, so an access needs no check for their initialization.
 constinit thread_local BlockCache cache;
 constinit thread_local CacheState cache_state = CacheState::kUnused;
+
+// A thread's heap consists of such segments, which are aligned to their size.
+constexpr std::uintptr_t kSegmentSize = std::uintptr_t{32} << 20;
+// The indexes of the segments that have been advised, modulo the array's size.
+using AdvisedSegments = std::array<std::uintptr_t, 256>;
+constinit thread_local AdvisedSegments* advised_segments = nullptr;  // Null without huge pages.
+
+void AdviseHugePages(void* block) {
+  const auto address = reinterpret_cast<std::uintptr_t>(block);
+  const std::uintptr_t index = address / kSegmentSize;
+  if (std::exchange((*advised_segments)[index % advised_segments->size()], index) == index) return;
+  madvise(static_cast<char*>(block) - address % kSegmentSize, kSegmentSize, MADV_HUGEPAGE);
+}
+
+[[gnu::noinline]] void* AllocateFromHeap(std::size_t size) {
+  void* const block = mi_new(size);
+  // A larger block can have a mapping of its own size.
+  if (advised_segments != nullptr && size <= kSegmentSize / 4) AdviseHugePages(block);
+  return block;
+}
 
 // Returns false once the thread is exiting.
 [[gnu::noinline]] bool OpenCache() {
@@ -32,9 +54,9 @@ constinit thread_local CacheState cache_state = CacheState::kUnused;
 }
 
 void* AllocateBlock(std::size_t size) {
-  if (size > BlockCache::kMaxBlockSize) return mi_new(size);
+  if (size > BlockCache::kMaxBlockSize) return AllocateFromHeap(size);
   void* const block = cache.TakeBlock(size);
-  return block != nullptr ? block : mi_new(BlockCache::GetBlockSize(size));
+  return block != nullptr ? block : AllocateFromHeap(BlockCache::GetBlockSize(size));
 }
 
 // `size` is at most that of the allocation.
@@ -58,12 +80,22 @@ void ConfigureAllocator() {
   mi_option_set_default(mi_option_decommit_delay, kDecommitDelayMs);
 }
 
+void UseHugePages() {
+  // By default a thread's first segment is mapped in parts that are smaller than a huge page.
+  const auto delay = mi_option_get(mi_option_eager_commit_delay);
+  mi_option_set(mi_option_eager_commit_delay, 0);
+  advised_segments = new AdvisedSegments();
+  mi_option_set(mi_option_eager_commit_delay, delay);
+  AdviseHugePages(advised_segments);
+}
+
 void ReleaseFreeMemory() {
   cache.Clear(mi_free);
   mi_collect(/*force=*/true);
 }
 #else
 void ConfigureAllocator() {}
+void UseHugePages() {}
 void ReleaseFreeMemory() {}
 #endif
 

@@ -16,7 +16,8 @@ namespace {
 // Above this average the storage is slow, and jobs gain more from concurrency than they lose by
 // two thread switches.
 constexpr Duration kMaxAverageJobDuration = 100us;
-// The time for the jobs of one iteration. The pool gets those that remain.
+// The time for the jobs of one iteration. The pool gets those that remain. Their completions do not
+// count, because the pool would not relieve the loop of those.
 constexpr Duration kBatchTimeLimit = 1ms;
 // Of the loop's current thread and its blocked former ones. Further jobs queue in the pool.
 constexpr int kMaxLoopThreadCount = 4;
@@ -36,11 +37,13 @@ InlineStorage::InlineStorage(EventLoop& loop, LeaseGuard* lease_guard, std::size
 }
 
 InlineStorage::~InlineStorage() {
+  is_being_destroyed_ = true;
+  loop_return_.Notify();
   for (const auto& thread : threads_) thread.wait();
 }
 
-void InlineStorage::RunLoop() {
-  ThreadNumber last_number = kNoThread;
+void InlineStorage::RunLoop(Callback set_up_primary_thread) {
+  if (last_thread_number_ == kNoThread) set_up_primary_thread_ = std::move(set_up_primary_thread);
   bool needs_thread = true;
   while (!has_loop_stopped_.exchange(false)) {
     if (needs_thread) {
@@ -48,9 +51,10 @@ void InlineStorage::RunLoop() {
         // Detached, because the watchdog does not wake when a thread exits.
         // The task would store an exception in its future, and leave the loop without a thread.
         std::packaged_task<void()> task(
-            [this, number = ++last_number]() noexcept { RunLoopThread(number); });
+            [this, number = last_thread_number_ + 1]() noexcept { RunLoopThread(number); });
         threads_.push_back(task.get_future());
         std::thread(std::move(task)).detach();
+        ++last_thread_number_;
         needs_thread = false;
       } catch (const std::system_error&) {
         StartWatchdogTimer(kWatchdogTimeout);  // At the system's thread limit, tries again.
@@ -83,31 +87,50 @@ bool InlineStorage::IsStorageSlow() const {
 }
 
 void InlineStorage::RunLoopThread(ThreadNumber number) {
+  if (number == kPrimaryThread) set_up_primary_thread_();
+  LoopThread thread{number, CreateLimitedFileSystem(lease_guard_, limiter_)};
+  while (RunIterations(thread)) {
+    if (number != kPrimaryThread || !WaitForLoopReturn()) return;
+  }
+  has_loop_stopped_ = true;
+  StartWatchdogTimer(1us);
+}
+
+bool InlineStorage::RunIterations(LoopThread& thread) {
   ++thread_count_;
   loop_thread_id_ = gettid();
-  LoopThread thread{number, CreateLimitedFileSystem(lease_guard_, limiter_)};
+  thread.watchdog_deadline = {};
   // An iteration comes first, so that the loop is served between two jobs that block.
   loop_.Post([] {});
   bool is_running = loop_.RunIteration();
   while (is_running) {
+    if (std::exchange(is_primary_thread_waiting_, false)) {
+      loop_return_.Notify();
+      break;
+    }
     if (!queue_.empty()) loop_.Post([] {});  // Keeps the loop from sleeping.
     loop_.BeginIteration();
     if (!RunQueuedJobs(thread)) break;
     is_running = loop_.EndIteration();
   }
   --thread_count_;
-  if (is_running) return;
-  has_loop_stopped_ = true;
-  StartWatchdogTimer(1us);
+  return is_running;
+}
+
+bool InlineStorage::WaitForLoopReturn() {
+  loop_.Post([this] { is_primary_thread_waiting_ = true; });
+  loop_return_.Wait();
+  return !is_being_destroyed_;
 }
 
 bool InlineStorage::RunQueuedJobs(LoopThread& thread) {
   if (queue_.empty()) return true;
   const Time deadline = ReadBootClock() + kBatchTimeLimit;
+  thread.batch_job_time = {};
   while (!queue_.empty()) {
     Work work = std::move(queue_.front());
     queue_.pop_front();
-    if (IsStorageSlow() || ReadBootClock() > deadline) {
+    if (IsStorageSlow() || thread.batch_job_time > kBatchTimeLimit) {
       SubmitToPool(std::move(work));
     } else if (!RunJob(thread, std::move(work))) {
       return false;
@@ -133,6 +156,7 @@ bool InlineStorage::RunJob(LoopThread& thread, Work work) {
   work.job(*thread.file_system);
   thread.file_system->SetCredentials(std::nullopt);
   const Duration duration = ReadBootClock() - start_time;
+  thread.batch_job_time += duration;
   ThreadNumber expected = thread.number;
   const bool owns_loop = thread_in_job_.compare_exchange_strong(expected, kNoThread);
   // The job's captures belong to the loop, so they are destroyed there.

@@ -9,6 +9,7 @@
 #include "effects/storage.h"
 #include "platform/runtime/event_loop.h"
 #include "platform/runtime/moving_average.h"
+#include "platform/runtime/thread_signal.h"
 #include "platform/runtime/unique_descriptor.h"
 #include "platform/storage/lease_guard.h"
 #include "platform/storage/thread_pool_storage.h"
@@ -20,8 +21,9 @@ namespace godwit::platform {
 // is slow or the loop is saturated.
 //
 // A blocked job does not block the loop: within kWatchdogTimeout, a watchdog continues the loop on
-// a new thread. The old thread posts the job's completion and exits. Code on the loop must
-// therefore not depend on its thread's identity from one iteration to the next.
+// a new thread. Code on the loop must therefore not depend on its thread's identity from one
+// iteration to the next. The loop returns to its *primary* thread, the first, once that one's job
+// has ended, because the loop's memory belongs to that thread's heap.
 class InlineStorage final : public Storage {
  public:
   static constexpr Duration kWatchdogTimeout = 2ms;
@@ -33,8 +35,9 @@ class InlineStorage final : public Storage {
   ~InlineStorage() override;
 
   // Replaces EventLoop::Run; the calling thread becomes the watchdog. Returns when the loop has
-  // stopped. Only the destructor waits for blocked jobs.
-  void RunLoop();
+  // stopped. Only the destructor waits for blocked jobs. The primary thread begins with
+  // `set_up_primary_thread`.
+  void RunLoop(Callback set_up_primary_thread = [] {});
 
   // The thread that runs the loop at present. Any thread may read it.
   const std::atomic<pid_t>& GetLoopThreadId() const { return loop_thread_id_; }
@@ -50,6 +53,7 @@ class InlineStorage final : public Storage {
   // Numbers the threads that run the loop, one after the other.
   using ThreadNumber = std::uint64_t;
   static constexpr ThreadNumber kNoThread = 0;
+  static constexpr ThreadNumber kPrimaryThread = 1;
 
   struct Work {
     Job job;
@@ -60,10 +64,15 @@ class InlineStorage final : public Storage {
     ThreadNumber number;
     std::unique_ptr<FileSystem> file_system;
     Time watchdog_deadline;
+    Duration batch_job_time{};  // In this iteration.
   };
 
   bool IsStorageSlow() const;
   void RunLoopThread(ThreadNumber number);
+  // Returns false if the loop has stopped, and true if it has moved to another thread.
+  bool RunIterations(LoopThread& thread);
+  // Returns false if this object is being destroyed instead.
+  bool WaitForLoopReturn();
   // These two return false if the loop has moved to another thread.
   bool RunQueuedJobs(LoopThread& thread);
   bool RunJob(LoopThread& thread, Work work);
@@ -77,6 +86,7 @@ class InlineStorage final : public Storage {
   std::deque<Work> queue_;
   MovingAverage<128> job_duration_;
   bool is_offloading_ = false;
+  bool is_primary_thread_waiting_ = false;
 
   // Shared with the watchdog and with former threads of the loop.
   UniqueDescriptor watchdog_timer_;
@@ -85,7 +95,11 @@ class InlineStorage final : public Storage {
   std::atomic<pid_t> loop_thread_id_ = 0;
   std::atomic<int> thread_count_ = 0;
   std::atomic<bool> has_loop_stopped_ = false;
+  std::atomic<bool> is_being_destroyed_ = false;
+  ThreadSignal loop_return_;
+  Callback set_up_primary_thread_;
 
+  ThreadNumber last_thread_number_ = kNoThread;
   std::list<std::future<void>> threads_;
 };
 

@@ -19,6 +19,11 @@ godwit_add_test(platform
           transfer_window_test.cc transport_test.cc
   DEPENDS godwit::platform godwit::sessions godwit::simulation)
 
+# The sanitizers have their own allocators.
+if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES -fsanitize)
+  godwit_add_test(allocator SOURCES allocator_test.cc DEPENDS godwit::allocator)
+endif()
+
 godwit_add_test(sqlite_replica
   SOURCES sqlite_replica_test.cc
   DEPENDS godwit::platform godwit::sqlite_replica)

@@ -93,6 +93,40 @@ TEST_F(InlineStorageTest, BlockedJobsBlockNeitherTimersNorOtherJobs) {
   });
 }
 
+TEST_F(InlineStorageTest, LoopReturnsToThePrimaryThreadAfterEachBlockedJob) {
+  pid_t primary_thread_id = 0;
+  const auto run_and_stop = [&]() -> Task<> {
+    for (int round = 0; round < 3; ++round) {
+      std::promise<void> release;
+      bool is_complete = false;
+      storage.SubmitShort([released = release.get_future()](FileSystem&) { released.wait(); },
+                          [&] { is_complete = true; });
+      co_await WaitUntil([&] { return gettid() != primary_thread_id; });
+      release.set_value();
+      co_await WaitUntil([&] { return is_complete && gettid() == primary_thread_id; });
+      EXPECT_EQ(storage.GetLoopThreadId(), primary_thread_id);
+    }
+    loop.Stop();
+  };
+  loop.Post([&] { tasks.Spawn(run_and_stop()); });
+  storage.RunLoop([&] { primary_thread_id = gettid(); });
+}
+
+TEST_F(InlineStorageTest, LoopStopsWhileThePrimaryThreadIsBlocked) {
+  std::promise<void> release;
+  RunOnLoop([&]() -> Task<> {
+    const pid_t primary_thread_id = gettid();
+    storage.SubmitShort([released = release.get_future()](FileSystem&) { released.wait(); }, [] {});
+    co_await WaitUntil([&] { return gettid() != primary_thread_id; });
+  });
+  release.set_value();
+  bool has_run = false;
+  RunOnLoop([&]() -> Task<> {
+    co_await storage.Run(JobLength::kShort, [&](FileSystem&) { has_run = true; });
+  });
+  EXPECT_TRUE(has_run);
+}
+
 TEST_F(InlineStorageTest, UsesThePoolOnlyWhileTheStorageIsSlow) {
   RunOnLoop([&]() -> Task<> {
     for (int index = 0; index < 50; ++index) co_await ProbeIsInline(JobLength::kShort, 500us);

@@ -58,6 +58,7 @@ godwit_add_library(platform
     storage/linux_file_system.cc
     storage/linux_project_quotas.cc
     storage/mount_table.cc
+    storage/server_threads.cc
     storage/space_usage.cc
     storage/thread_credentials.cc
     storage/thread_pool_storage.cc

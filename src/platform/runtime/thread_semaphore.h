@@ -38,21 +38,26 @@ class ThreadQueue {
 // While it has a free permit, a call costs two atomic operations.
 class ThreadSemaphore {
  public:
-  explicit ThreadSemaphore(std::size_t permit_count) : permit_count_(permit_count) {}
+  explicit ThreadSemaphore(std::size_t permit_count)
+      : free_count_(static_cast<std::ptrdiff_t>(permit_count)) {}
 
   auto RunWithPermit(auto call) {
     const Permit permit(*this);
     return call();
   }
 
+  bool HasFreePermit() const { return free_count_ > 0; }
+
+  void AddPermit() {
+    if (free_count_++ < 0) TransferPermit();
+  }
+
  private:
   struct Permit {
     explicit Permit(ThreadSemaphore& owner) : semaphore(owner) {
-      if (++semaphore.thread_count_ > semaphore.permit_count_) semaphore.WaitForPermit();
+      if (--semaphore.free_count_ < 0) semaphore.WaitForPermit();
     }
-    ~Permit() {
-      if (semaphore.thread_count_-- > semaphore.permit_count_) semaphore.TransferPermit();
-    }
+    ~Permit() { semaphore.AddPermit(); }
 
     ThreadSemaphore& semaphore;
   };
@@ -69,10 +74,9 @@ class ThreadSemaphore {
     ++early_permit_count_;
   }
 
-  const std::size_t permit_count_;
-  std::atomic<std::size_t> thread_count_ = 0;  // Running and waiting.
-  AdaptiveMutex mutex_;                        // Guards the members below.
-  std::size_t early_permit_count_ = 0;         // Transferred before their recipients have queued.
+  std::atomic<std::ptrdiff_t> free_count_;  // Negative while threads wait.
+  AdaptiveMutex mutex_;                     // Guards the members below.
+  std::size_t early_permit_count_ = 0;      // Transferred before their recipients have queued.
   ThreadQueue waiters_;
 };
 

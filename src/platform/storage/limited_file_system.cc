@@ -9,7 +9,9 @@
 #include <unistd.h>
 
 #include "base/ids.h"
+#include "platform/runtime/unique_descriptor.h"
 #include "platform/storage/linux_file_system.h"
+#include "platform/storage/server_threads.h"
 
 namespace godwit::platform {
 namespace {
@@ -50,7 +52,7 @@ class LimitedFileSystem final : public FileSystem {
   SystemResult<> CloseFile(Descriptor file) override {
     const FileKind kind = GetKind(file);
     cluster_descriptors_.erase(file);
-    limiter_.ExtractDeferredOpen(file);
+    limiter_.RemoveDeferredOpen(file);
     // That close makes no request.
     if ((fcntl(ToInteger(file), F_GETFL) & O_PATH) != 0) return base_->CloseFile(file);
     const bool has_unsynced_writes = limiter_.RemoveUnsyncedDescriptor(file);
@@ -243,20 +245,19 @@ class LimitedFileSystem final : public FileSystem {
     if (limiter_.TryRunOpen(GetFileId(*path), [&] { opened = OpenAgain(*path, mode, io_mode); }))
       return opened;
     return limiter_.RunCall([&] { return CheckAccess(*path, mode); }).map([&] {
-      limiter_.DeferOpen(*path, {mode, io_mode});
+      limiter_.DeferOpen(*path, mode, io_mode);
       return path.Release();
     });
   }
 
   // Runs as the daemon, because the permissions may have changed since the open checked them.
   SystemResult<> FinishDeferredOpen(Descriptor file) {
-    const auto open = limiter_.ExtractDeferredOpen(file);
-    if (!open) return {};
-    base_->SetCredentials(std::nullopt);
-    const SystemResult<> result = base_->ReopenFile(file, open->mode, open->io_mode);
-    base_->SetCredentials(credentials_);
-    if (!result) limiter_.DeferOpen(file, *open);
-    return result;
+    return limiter_.FinishDeferredOpen(file, [&](OpenMode mode, IoMode io_mode) {
+      base_->SetCredentials(std::nullopt);
+      const SystemResult<> result = base_->ReopenFile(file, mode, io_mode);
+      base_->SetCredentials(credentials_);
+      return result;
+    });
   }
 
   template <typename Call, typename Value = std::invoke_result_t<Call>>
@@ -285,8 +286,15 @@ std::unique_ptr<CallLimiter> CreateCallLimiter(const std::string& cluster_direct
   const std::string type = file_system->GetMountInfo(*directory).value_or(MountInfo()).type;
   // ceph-fuse starts a thread for each request; see docs/internals/storage.md.
   if (!type.starts_with("fuse") || type == "fuse.ceph-fuse") return nullptr;
+  auto measure_server =
+      [path = UniqueDescriptor(openat(ToInteger(*directory), ".", O_PATH | O_CLOEXEC))] {
+        return MeasureMinThreadCount([&path] {
+          struct statx status{};
+          return statx(*path, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) == 0;
+        });
+      };
   return std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count,
-                                       cluster_directory);
+                                       cluster_directory, std::move(measure_server));
 }
 
 std::unique_ptr<FileSystem> CreateLimitedFileSystem(LeaseGuard* lease_guard, CallLimiter* limiter) {

@@ -7,6 +7,7 @@
 #include <gtest/gtest.h>
 
 #include "base/time.h"
+#include "platform/storage/server_threads.h"
 
 namespace godwit::platform {
 namespace {
@@ -32,6 +33,10 @@ class CallLimiterTest : public testing::Test {
         [this, inode] { limiter.RunFileCall({.inode = inode}, [this] { return BlockCall(); }); });
   }
 
+  void StartFileCalls(std::uint64_t inode, int call_count) {
+    for (int index = 0; index < call_count; ++index) StartFileCall(inode);
+  }
+
   void EndBlockedCalls() {
     is_released_ = true;
     is_released_.notify_all();
@@ -46,17 +51,86 @@ class CallLimiterTest : public testing::Test {
   std::atomic<bool> is_released_ = false;
 };
 
-TEST_F(CallLimiterTest, BlockedFileHasOneCallInFlightAndDelaysNoOtherFile) {
-  for (int index = 0; index < 20; ++index) StartFileCall(1);
-  ExpectStartedCount(1);
-  EXPECT_EQ(limiter.RunFileCall({.inode = 2}, [] { return 7; }), 7);
+TEST_F(CallLimiterTest, FourBlockedFilesHaveSixCallsInFlightAndDelayNoOtherFile) {
+  for (int inode = 0; inode < 4; ++inode) StartFileCalls(inode, 20);
+  ExpectStartedCount(6);
+  EXPECT_EQ(limiter.RunFileCall({.inode = 4}, [] { return 7; }), 7);
   EndBlockedCalls();
-  EXPECT_EQ(started_count, 20);
+  EXPECT_EQ(started_count, 80);
+}
+
+TEST_F(CallLimiterTest, BlockedFilesLeaveThreeOfTheServersThreads) {
+  for (int inode = 0; inode < 20; ++inode) StartFileCalls(inode, 5);
+  ExpectStartedCount(CallLimiter::kDefaultThreadCount - 3);
+  limiter.RaiseThreadCount(40);
+  ExpectStartedCount(37);
+  limiter.RaiseThreadCount(20);
+  ExpectStartedCount(37);
+}
+
+TEST_F(CallLimiterTest, BlockedFileLeavesAdditionalCallsToOtherFiles) {
+  limiter.RaiseThreadCount(66);  // 30 additional calls.
+  StartFileCalls(1, 32);
+  ExpectStartedCount(16);
+  StartFileCalls(2, 32);
+  ExpectStartedCount(16 + 11);
+}
+
+TEST_F(CallLimiterTest, OnlyAWaitingCallStartsAMeasurement) {
+  std::atomic<int> measurement_count = 0;
+  CallLimiter measuring(0, 0, "", [&] { return ++measurement_count * 100; });
+  // Each call ends only after the next one, so the fourth starts only after a measurement.
+  const auto run_nested_calls = [&](int call_count, const auto& self) -> int {
+    if (call_count == 0) return measurement_count;
+    return measuring.RunFileCall({}, [&] { return self(call_count - 1, self); });
+  };
+  EXPECT_EQ(run_nested_calls(3, run_nested_calls), 0);
+  EXPECT_EQ(run_nested_calls(20, run_nested_calls), 1);
+}
+
+TEST_F(CallLimiterTest, DeferredCloseOverlapsNoCallOfItsFile) {
+  StartFileCalls(1, 2);
+  ExpectStartedCount(2);
+  std::size_t count_at_close = 0;
+  limiter.RunClose({.inode = 1}, [&] { count_at_close = started_count; });
+  StartFileCall(1);
+  ExpectStartedCount(2);
+  EndBlockedCalls();
+  EXPECT_EQ(count_at_close, 2);
+  EXPECT_EQ(started_count, 3);
+}
+
+TEST_F(CallLimiterTest, OpenIsDeferredBehindAnOldCallOnAnyServer) {
+  limiter.RaiseThreadCount(100);
+  StartFileCall(1);
+  ExpectStartedCount(1);
+  while (limiter.TryRunOpen({.inode = 1}, [] {})) std::this_thread::yield();
+  EndBlockedCalls();
+  EXPECT_TRUE(limiter.TryRunOpen({.inode = 1}, [] {}));
+}
+
+TEST_F(CallLimiterTest, ConcurrentCallsAwaitOneDeferredOpen) {
+  limiter.DeferOpen(Descriptor{3}, OpenMode::kRead, IoMode::kDirect);
+  std::atomic<int> finished_count = 0;
+  const auto open = [this](OpenMode, IoMode) {
+    BlockCall();
+    return SystemResult<>();
+  };
+  for (int index = 0; index < 3; ++index) {
+    threads.emplace_back([&] {
+      if (limiter.FinishDeferredOpen(Descriptor{3}, open)) ++finished_count;
+    });
+  }
+  ExpectStartedCount(1);
+  EXPECT_EQ(finished_count, 0);
+  EndBlockedCalls();
+  EXPECT_EQ(started_count, 1);
+  EXPECT_EQ(finished_count, 3);
 }
 
 TEST_F(CallLimiterTest, BlockedFilesLeavePermitsForOtherCalls) {
   for (int inode = 0; inode < 20; ++inode) StartFileCall(inode);
-  ExpectStartedCount(CallLimiter::kMaxFileCallCount);
+  ExpectStartedCount(CallLimiter::kDefaultThreadCount / 2);
   for (std::size_t index = 0; index < CallLimiter::kMaxCallCount; ++index) {
     threads.emplace_back([this] { limiter.RunCall([this] { BlockCall(); }); });
   }
@@ -75,6 +149,50 @@ TEST_F(CallLimiterTest, DefersBoundedNumberOfClosesBehindBlockedCall) {
   EndBlockedCalls();
   third_close.wait();
   EXPECT_EQ(started_count, 4);
+}
+
+// Each of 128 callers makes 8 calls in a row. The server takes them in order of arrival.
+std::vector<CallInterval> SimulateBurst(std::size_t thread_count, Duration service_time,
+                                        Duration overhead) {
+  std::vector<CallInterval> calls;
+  std::vector<Time> caller_times(kMaxServerThreadCount);
+  std::vector<Time> thread_times(thread_count);
+  for (std::size_t index = 0; index < 8 * caller_times.size(); ++index) {
+    Time& caller_time = caller_times[index % caller_times.size()];
+    Time& thread_time = thread_times[index % thread_count];
+    thread_time = std::max(thread_time, caller_time) + service_time;
+    calls.push_back({caller_time, thread_time + overhead});
+    caller_time = calls.back().end_time;
+  }
+  return calls;
+}
+
+TEST(ServerThreadsTest, ResultNeverExceedsTheThreadCount) {
+  for (const std::size_t thread_count : {1, 10, 40, 128}) {
+    for (const Duration service_time : {1us, 150us, 5000us}) {
+      for (const Duration overhead : {0us, 75us}) {
+        EXPECT_LE(ComputeMinThreadCount(SimulateBurst(thread_count, service_time, overhead)),
+                  thread_count);
+      }
+    }
+  }
+}
+
+TEST(ServerThreadsTest, SlowCallsShowMostThreads) {
+  EXPECT_GE(ComputeMinThreadCount(SimulateBurst(40, 500us, 30us)), 35);
+  EXPECT_GE(ComputeMinThreadCount(SimulateBurst(256, 5ms, 30us)), 120);
+}
+
+TEST(ServerThreadsTest, OneFastCallShowsThatTheOthersHaveOnlyWaited) {
+  std::vector<CallInterval> calls = SimulateBurst(256, 5ms, 30us);
+  calls.push_back({Time(), Time(40us)});
+  EXPECT_EQ(ComputeMinThreadCount(calls), 0);
+}
+
+TEST(ServerThreadsTest, FailedCallStartsNoBurst) {
+  int call_count = 0;
+  EXPECT_EQ(MeasureMinThreadCount([&] { return ++call_count < 0; }), std::nullopt);
+  EXPECT_EQ(call_count, 1);
 }
 
 }  // namespace

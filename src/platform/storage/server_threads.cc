@@ -1,0 +1,84 @@
+#include "platform/storage/server_threads.h"
+
+#include <algorithm>
+#include <mutex>
+#include <shared_mutex>
+#include <system_error>
+#include <thread>
+
+#include "platform/runtime/clock.h"
+
+namespace godwit::platform {
+namespace {
+
+// The part of the fastest call that can pass in the kernel, without a thread of the server.
+constexpr Duration kMaxCallOverhead = 75us;
+constexpr Duration kMinUsefulCallDuration = 200us;
+// On a busy host, one of so many calls in a row still meets an idle core.
+constexpr int kSerialCallCount = 32;
+constexpr int kBurstCallsPerThread = 8;
+// No call of a phase starts later, so that a lease renewal waits only briefly behind the burst.
+constexpr Duration kMaxSerialDuration = 500ms;
+constexpr Duration kMaxBurstDuration = 50ms;
+
+Duration GetDuration(const CallInterval& call) { return call.end_time - call.start_time; }
+
+// Returns false after a call that has failed or was too fast.
+bool TimeCalls(const Function<bool() const>& call, int max_count, Duration max_duration,
+               std::vector<CallInterval>& intervals) {
+  const Time deadline = ReadBootClock() + max_duration;
+  for (int count = 0; count < max_count; ++count) {
+    const Time start_time = ReadBootClock();
+    if (start_time >= deadline) break;
+    const bool has_succeeded = call();
+    intervals.push_back({start_time, has_succeeded ? ReadBootClock() : start_time});
+    if (GetDuration(intervals.back()) < kMinUsefulCallDuration) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+// The calls that lie within a period have each occupied a thread for `service_time` of it.
+std::size_t ComputeMinThreadCount(std::vector<CallInterval> calls) {
+  if (calls.empty()) return 0;
+  const Duration min_duration = GetDuration(std::ranges::min(calls, {}, GetDuration));
+  if (min_duration < kMinUsefulCallDuration) return 0;
+  const Duration service_time = min_duration - kMaxCallOverhead;
+  std::ranges::sort(calls, {}, &CallInterval::end_time);
+  std::int64_t thread_count = 0;
+  for (const CallInterval& first : calls) {
+    std::int64_t call_count = 0;
+    for (const CallInterval& last : calls) {
+      if (last.start_time < first.start_time) continue;
+      const Duration period = last.end_time - first.start_time;
+      thread_count = std::max(thread_count, ++call_count * service_time / period);
+    }
+  }
+  return thread_count;
+}
+
+std::optional<std::size_t> MeasureMinThreadCount(const Function<bool() const>& call) {
+  std::vector<CallInterval> calls;
+  if (!TimeCalls(call, kSerialCallCount, kMaxSerialDuration, calls)) return std::nullopt;
+
+  std::vector<std::vector<CallInterval>> thread_calls(kMaxServerThreadCount);
+  std::shared_mutex start_gate;
+  try {
+    std::vector<std::jthread> threads;
+    const std::lock_guard gate_lock(start_gate);
+    for (std::vector<CallInterval>& intervals : thread_calls) {
+      threads.emplace_back([&] {
+        const std::shared_lock lock(start_gate);
+        TimeCalls(call, kBurstCallsPerThread, kMaxBurstDuration, intervals);
+      });
+    }
+  } catch (const std::system_error&) {
+    return 0;  // The system's thread limit is reached.
+  }
+  for (const auto& intervals : thread_calls)
+    calls.insert(calls.end(), intervals.begin(), intervals.end());
+  return ComputeMinThreadCount(std::move(calls));
+}
+
+}  // namespace godwit::platform

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "effects/concurrent_tasks.h"
 #include "effects/work_quota.h"
 #include "files/handles/delayed_deletions.h"
@@ -95,6 +97,29 @@ Task<Status> CloseHandlesInOrder(Scheduler& scheduler, files::FileService& files
 
 }  // namespace
 
+void Exclusions::AddHandle(const files::Handle& handle) {
+  const records::HandleClaim& claim = GetDataClaim(handle);
+  const locking::ShareMode mode = claim.open.mode;
+  if (claim.ranges && claim.ranges->HasLocks()) ++locking_count;
+  if (HasAny(mode.access, locking::kDataAccess) &&
+      (mode.share & locking::kDataAccess) != locking::kDataAccess)
+    ++denying_count;
+}
+
+auto HandleCloser::TrackExclusions(std::span<const HandleId> handle_ids) {
+  Exclusions added;
+  if (!session_.attachment.is_transferable) {
+    for (const HandleId id : handle_ids)
+      if (const files::Handle* const handle = handles_.Find(id)) added.AddHandle(*handle);
+  }
+  closing_exclusions_.locking_count += added.locking_count;
+  closing_exclusions_.denying_count += added.denying_count;
+  return absl::Cleanup([this, added] {
+    closing_exclusions_.locking_count -= added.locking_count;
+    closing_exclusions_.denying_count -= added.denying_count;
+  });
+}
+
 Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
   while (handles_.HasTreeLookup(handle_id)) co_await session_.tree_lookup_end.Wait();
   while (session_.is_quiesced)
@@ -110,6 +135,7 @@ Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
   const TreeId tree_id = handles_.GetEntry(handle_id).tree_id;
   const std::uint32_t lock_count = handles_.GetEntry(handle_id).lock_count;
   ShareStatistics::Operation operation = trees_.StartOperation(tree_id);
+  const auto exclusions = TrackExclusions({&handle_id, 1});
   files::Handle& handle = handles_.Remove(handle_id);
   const OperationTracker::Scope close(closes_);
   std::optional<OperationTracker::Scope> deletion;
@@ -312,6 +338,7 @@ Task<Status> HandleCloser::CloseTree(TreeId tree_id) {
   std::vector<HandleId> handle_ids = handles_.TakeIdsInTree(tree_id);
   // It releases nothing that could protect another request, and each of those has its own response.
   if (handle_ids.empty()) co_return Status::kSuccess;
+  const auto exclusions = TrackExclusions(handle_ids);
   co_await WaitForMultiStepRequests();
   co_return co_await CloseOrphanedHandles(std::move(handle_ids), CloseMode::kDurable,
                                           DurableHandles::kClose);

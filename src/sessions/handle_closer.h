@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "sessions/lease_confirmer.h"
@@ -13,6 +14,14 @@ enum class CloseMode : std::uint8_t { kDurable, kUnconfirmed };
 
 // What the end of a session does with its durable handles.
 enum class DurableHandles : std::uint8_t { kKeep, kClose };
+
+// Counts the handles that exclude other clients.
+struct Exclusions {
+  void AddHandle(const files::Handle& handle);
+
+  std::uint32_t locking_count = 0;
+  std::uint32_t denying_count = 0;  // Only share modes that deny reading or writing count.
+};
 
 // Closes the handles of one session, after the requests that their locks protect.
 class HandleCloser {
@@ -43,6 +52,9 @@ class HandleCloser {
   bool IsClosing(HandleId handle_id) const {
     return !handles_.Contains(handle_id) || withdrawer_.HasForcedClose(handle_id);
   }
+  // Returns those of the handles whose close is in progress, if the session cannot move. They have
+  // left the handle table, but the client awaits their status.
+  Exclusions GetClosingExclusions() const { return closing_exclusions_; }
 
   // For a tree that is no longer connected. Returns the first error.
   Task<Status> CloseTree(TreeId tree_id);
@@ -54,6 +66,8 @@ class HandleCloser {
   Task<Status> ReleaseAll(CloseMode mode, DurableHandles durable_handles);
 
  private:
+  // Adds the handles to `closing_exclusions_` until the result is destroyed.
+  auto TrackExclusions(std::span<const HandleId> handle_ids);
   Task<> WaitForMultiStepRequests();
   // Makes the entry's durable handle busy, or returns false if it must be closed.
   bool SuspendHandle(HandleTable::Entry& entry);
@@ -68,6 +82,7 @@ class HandleCloser {
   LockRequests& locks_;
   const LeaseConfirmer& lease_confirmer_;
   OperationTracker closes_{session_.environment.scheduler};
+  Exclusions closing_exclusions_;
   std::uint32_t forced_save_count_ = 0;  // Forced closes of modified handles, in progress.
   Status forced_close_status_ = Status::kSuccess;
 };

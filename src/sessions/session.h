@@ -108,6 +108,7 @@ class Session : public boost::intrusive_ref_counter<Session, boost::thread_unsaf
   LockRequests& GetLocks() { return locks_; }
   const LockRequests& GetLocks() const { return locks_; }
   HandleCloser& GetCloser() { return closer_; }
+  const HandleCloser& GetCloser() const { return closer_; }
   HandleOpener& GetOpener() { return opener_; }
   DurableOpener& GetDurableOpener() { return durable_opener_; }
   ClientCaches& GetClientCaches() { return client_caches_; }

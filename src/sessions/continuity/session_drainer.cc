@@ -28,40 +28,30 @@ bool IsResentAfterRestart(const DurableHandlePointer& handle) {
   return handle && handle->durability.is_always_reconnected();
 }
 
-bool HasLocks(const files::Handle& handle) {
-  const records::HandleClaim& claim = GetDataClaim(handle);
-  return claim.ranges && claim.ranges->HasLocks();
-}
-
-bool DeniesDataAccess(const files::Handle& handle) {
-  const locking::ShareMode mode = GetDataClaim(handle).open.mode;
-  return HasAny(mode.access, locking::kDataAccess) &&
-         (mode.share & locking::kDataAccess) != locking::kDataAccess;
-}
-
 }  // namespace
 
 bool SessionDrainer::PrepareDisconnections(Awaited awaited, Filter is_selected) {
   const Time now = manager_.context_.environment.scheduler.GetTime();
   deadline_ = deadline_.value_or(now + kPreparationTimeout);
   bool has_lock = false;
-  bool has_share_mode = false;
   bool has_write_caching = false;
   std::set<records::RecordKey> cached_files;
   manager_.VisitSessions([&](const Session& session) {
     if (session.state_.attachment.is_transferable || !is_selected(session)) return;
+    Exclusions exclusions = session.GetCloser().GetClosingExclusions();
     for (const auto& [id, entry] : session.handles_.GetEntries()) {
       const files::Handle& handle = *entry.handle;
       if (entry.durable && entry.durable->CanReconnect()) continue;
-      has_lock |= HasLocks(handle) || session.GetLocks().IsUnlocking(id);
-      has_share_mode |= DeniesDataAccess(handle);
+      exclusions.AddHandle(handle);
+      has_lock |= session.GetLocks().IsUnlocking(id);
       const records::HandleClaim& claim = GetDataClaim(handle);
       has_write_caching |= HasWriteCaching(claim);
       if (HasWriteCaching(claim) && !records::LeaseTable::GetState(claim)->is_breaking)
         cached_files.insert(claim.file->key);
     }
+    has_lock |= exclusions.locking_count > 0 ||
+                (exclusions.denying_count > 0 && awaited == Awaited::kLocksAndShareModes);
   });
-  has_lock |= has_share_mode && awaited == Awaited::kLocksAndShareModes;
   if (now < *deadline_) {
     BreakWriteCaching(cached_files);
     return !has_lock && !has_write_caching;

@@ -16,7 +16,8 @@ import pytest
 from local_cluster import get_program_path, run_cluster, wait_until
 from namespace_cluster import NamespaceCluster, run_ip
 from slow_storage import SlowStorage
-from smb.raw_client import Command, RawClient, Status, answer_challenge, encode_read, encode_text
+from smb.raw_client import (Command, RawClient, Status, answer_challenge, encode_close,
+                            encode_read, encode_text)
 from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder
 from smb.test_previous_versions import LABELS, open_version, read_data
 
@@ -189,3 +190,25 @@ def test_restart_waits_for_a_share_mode_that_cannot_move(start_cluster, connect_
         client.receive_frame()
     state = "active" if ending == "close" else "down"
     wait_until(lambda: cluster.get_node_status(1)["state"] == state)
+
+
+@pytest.mark.parametrize("command", [Command.CLOSE, Command.TREE_DISCONNECT])
+@pytest.mark.parametrize("exclusion", ["share mode", "lock"])
+def test_restart_waits_for_the_response_that_releases_a_file(start_slow_cluster, connect_leasing,
+                                                             exclusion, command):
+    cluster, storage = start_slow_cluster(arguments=["--set=smb.connection_moves=false"])
+    client = connect_leasing(cluster, 1)
+    file_id = client.open_file("document", share="rwd" if exclusion == "lock" else "r")
+    if exclusion == "lock":
+        assert client.lock_range(file_id) == Status.SUCCESS
+    assert client.write_data(file_id, 0, b"new") == Status.SUCCESS
+    with ThreadPoolExecutor(1) as executor:
+        with storage.add_rule("fsync", path="data/document", block=True) as rule:
+            client.send_request(command, encode_close(file_id) if command == Command.CLOSE
+                                else struct.pack("<H2x", 4))
+            rule.wait_until_blocked()
+            restart = executor.submit(cluster.run_cli, "--node", 2, "node", "restart", 1)
+            wait_until(lambda: cluster.get_node_status(1)["state"] == "draining")
+            time.sleep(0.7)  # A drain that did not wait would disconnect the client meanwhile.
+        assert client.receive_final_response().status == Status.SUCCESS
+    restart.result()

@@ -109,19 +109,29 @@ SystemResult<> ReopenEntry(FileSystem& file_system, DescriptorCloser& closer, co
       });
 }
 
+// Only a default ACL gives a new file an attribute that matters here.
+bool HasInheritedAcl(const Location& location) {
+  return location.parent.permissions.value().posix.default_acl.has_value();
+}
+
+// ApplyAttributes handles a refusal.
+bool HasFailed(const PreparedFile& file) {
+  return !file.attributes && file.attributes.error() != std::errc::operation_not_supported &&
+         file.attributes.error() != std::errc::permission_denied;
+}
+
 // Returns the keys of a file that has just been completed, and sets `permissions`.
 SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Location& location,
+                                              const PreparedFile& prepared,
                                               std::optional<FilePermissions>& permissions) {
   const Descriptor file = *location.descriptor;
-  FileMetadata metadata = *location.metadata;
-  // Only a default ACL gives a new file an attribute that matters here.
-  const bool has_inherited_acl = location.parent.permissions.value().posix.default_acl.has_value();
+  // The file can be removed only while it has its marker.
+  if (HasFailed(prepared)) return Fail(prepared.attributes.error());
   SystemResult<> completed;
   if (!location.permissions) {
-    completed = file_system.SetMode(file, metadata.mode & ~kCreationMarker);
-  } else if (location.permissions->is_stored &&
-             TryCompleteNewPermissions(file_system, file, metadata, has_inherited_acl,
-                                       *location.permissions)) {
+    completed = file_system.SetMode(file, location.metadata->mode & ~kCreationMarker);
+  } else if (prepared.has_permissions &&
+             file_system.SetMode(file, location.permissions->posix.acl.GetMode())) {
     permissions = location.permissions;
   } else {
     completed = ExtendedAttributes::List(file_system, file)
@@ -137,7 +147,7 @@ SystemResult<ExtendedAttributes> CompleteFile(FileSystem& file_system, const Loc
       .and_then([&](const FileMetadata& current) -> SystemResult<ExtendedAttributes> {
         if (permissions)
           return ExtendedAttributes::AssumeKeys(file_system, file, current, {kNtaclKey});
-        if (!location.permissions && !has_inherited_acl)
+        if (!location.permissions && !HasInheritedAcl(location))
           return ExtendedAttributes::AssumeKeys(file_system, file, current, {});
         return ExtendedAttributes::List(file_system, file, "", current);
       });
@@ -194,31 +204,36 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   return StoreInitialAttributes(file_system, options.client_attributes, location);
 }
 
+PreparedFile PrepareNewFile(FileSystem& file_system, const std::optional<AttributeUpdate>& update,
+                            const Location& location) {
+  const Descriptor file = *location.descriptor;
+  PreparedFile prepared;
+  // These come first, so that the change of the mode returns the final metadata. ApplyAttributes
+  // handles the read-only attribute, which can be a part of that mode.
+  if (update && !update->is_read_only.value_or(false)) {
+    prepared.attributes = UpdateStoredAttributes(
+        ExtendedAttributes::AssumeKeys(file_system, file, *location.metadata, {}), *update,
+        /*is_new_file=*/true);
+  }
+  prepared.has_permissions =
+      !HasFailed(prepared) && location.permissions && location.permissions->is_stored &&
+      TryPrepareNewPermissions(file_system, file, *location.metadata, HasInheritedAcl(location),
+                               *location.permissions);
+  return prepared;
+}
+
 Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& closer,
                                  const Tree& tree, const std::optional<AttributeUpdate>& update,
-                                 Location& location) {
+                                 Location& location, std::optional<PreparedFile> prepared) {
   if (!location.descriptor.IsOpen() && !ReopenEntry(file_system, closer, tree, location))
     return Fail(Status::kUnexpectedIoError);
-  // These come first, so that the change of the mode returns the final metadata. ApplyAttributes
-  // handles a refusal, and the read-only attribute, which can be a part of that mode.
-  SystemResult<StoredAttributes> applied = Fail(std::errc::operation_not_supported);
-  if (update && !update->is_read_only.value_or(false) && !IsDirectory(*location.metadata)) {
-    applied = UpdateStoredAttributes(
-        ExtendedAttributes::AssumeKeys(file_system, *location.descriptor, *location.metadata, {}),
-        *update, /*is_new_file=*/true);
-  }
+  const bool is_directory = IsDirectory(*location.metadata);
+  if (!prepared)
+    prepared = is_directory ? PreparedFile() : PrepareNewFile(file_system, update, location);
+  const SystemResult<StoredAttributes>& applied = prepared->attributes;
   std::optional<FilePermissions> permissions;
-  const auto complete_entry = [&]() -> SystemResult<ExtendedAttributes> {
-    if (IsDirectory(*location.metadata))
-      return ExtendedAttributes::List(file_system, *location.descriptor);
-    // The file can be removed only while it has its marker.
-    if (!applied && applied.error() != std::errc::operation_not_supported &&
-        applied.error() != std::errc::permission_denied) {
-      return Fail(applied.error());
-    }
-    return CompleteFile(file_system, location, permissions);
-  };
-  const auto keys = complete_entry();
+  const auto keys = is_directory ? ExtendedAttributes::List(file_system, *location.descriptor)
+                                 : CompleteFile(file_system, location, *prepared, permissions);
   const auto attributes = keys.and_then(ReadStoredAttributes);
   if (!attributes) {
     // The caller removes a file. A job cannot use the DescriptorCloser; see RenamesOpenFiles.
@@ -230,7 +245,7 @@ Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& clos
     value->attributes.value = applied->value;
     value->attributes.archived_time = applied->archived_time;
   } else if (update) {
-    value = ApplyAttributes(*keys, *update, /*is_new_file=*/!IsDirectory(*location.metadata));
+    value = ApplyAttributes(*keys, *update, /*is_new_file=*/!is_directory);
   }
   // Without extended attributes, the read-only attribute is a change of the mode.
   if (!value || value->metadata.mode != keys->GetMetadata().mode) return value;

@@ -15,10 +15,22 @@ namespace godwit::files {
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                            const OpenOptions& options, Location& location);
 
+// What PrepareNewFile has written.
+struct PreparedFile {
+  SystemResult<StoredAttributes> attributes = Fail(std::errc::operation_not_supported);
+  bool has_permissions = false;  // All but their mode.
+};
+
+// Makes those calls of CompleteEntry that leave a file's creation marker, and so can precede the
+// grant. CompleteEntry reports their errors. Requires: `location.descriptor` is open.
+PreparedFile PrepareNewFile(FileSystem& file_system, const std::optional<AttributeUpdate>& update,
+                            const Location& location);
+
 // Follows the grant: stores a file's permissions, clears its creation marker, and applies `update`.
 // Opens the entry again if `location` has lost its descriptor.
 Result<EntryValue> CompleteEntry(FileSystem& file_system, DescriptorCloser& closer,
                                  const Tree& tree, const std::optional<AttributeUpdate>& update,
-                                 Location& location);
+                                 Location& location,
+                                 std::optional<PreparedFile> prepared = std::nullopt);
 
 }  // namespace godwit::files

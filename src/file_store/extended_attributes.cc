@@ -22,6 +22,14 @@ constexpr std::array kProbedKeys = {kNtaclKey,        kUnprivilegedNtaclKey, kSe
 // Linux lists at most 64 KiB of keys. The rest is for the daemon's own.
 constexpr std::size_t kMaxClientKeyListSize = kMaxExtendedAttributeSize - 2048;
 
+ExpectedKeys ListKeys(KeySet keys) {
+  ExpectedKeys listed;
+  for (std::size_t index = 0; index < kLookupKeys.size(); ++index) {
+    if ((keys >> index & 1U) != 0) listed.push_back(kLookupKeys[index]);
+  }
+  return listed;
+}
+
 bool IsAbsent(const SystemResult<std::string>& value) {
   return value == Fail(std::errc::no_message_available) ||
          value == Fail(std::errc::operation_not_supported);
@@ -38,62 +46,61 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_syste
       .map([&] { return std::move(attributes); });
 }
 
-SystemResult<ExtendedAttributes> ExtendedAttributes::Prefetch(FileSystem& file_system,
-                                                              Descriptor file,
-                                                              KeySet expected_keys) {
+SystemResult<ExtendedAttributes> ExtendedAttributes::Fetch(FileSystem& file_system, Descriptor file,
+                                                           const ExpectedKeys& expected_keys,
+                                                           ReadOrder order) {
   const auto earlier = file_system.GetMetadata(file, Coherence::kSkipped);
   if (!earlier) return Fail(earlier.error());
   if (!IsDirectory(*earlier) && earlier->type != FileType::kRegular) return List(file_system, file);
 
   ExtendedAttributes attributes(file_system, file, "", {});
-  attributes.AddUnreadValues(expected_keys);
+  for (const char* key : expected_keys) attributes.values_.push_back({key});
   SystemResult<FileMetadata> metadata;
   SystemResult<std::vector<std::string>> keys;
-  file_system.RunConcurrently(2 + attributes.values_.size(),
-                              [&](FileSystem& own, std::size_t index) {
-                                if (index == 0) {
-                                  metadata = own.GetMetadata(file);
-                                } else if (index == 1) {
-                                  keys = own.ListExtendedAttributes(file, "");
-                                } else {
-                                  attributes.FetchValue(own, attributes.values_[index - 2]);
-                                }
-                              });
+  const auto run_call = [&](FileSystem& own, std::size_t index) {
+    if (index < expected_keys.size()) {
+      attributes.FetchValue(own, attributes.values_[index]);
+    } else if (index == expected_keys.size()) {
+      keys = own.ListExtendedAttributes(file, "");
+    } else {
+      metadata = own.GetMetadata(file);
+    }
+  };
+  file_system.RunConcurrently(expected_keys.size() + 2, run_call);
   if (!metadata) return Fail(metadata.error());
-  // An open relies on the change time, so no value may be older than that.
-  if (metadata->change_time != earlier->change_time) return List(file_system, file, "", *metadata);
   attributes.metadata_ = *metadata;
-  if (const auto set = attributes.SetKeys(std::move(keys)); !set) return Fail(set.error());
+  // A creation time is stored before the first write, so its absence must be as recent as that.
+  const bool may_lack_creation_time =
+      !keys || std::ranges::count(*keys, std::string_view(kDosAttributeKey)) == 0;
+  if (metadata->change_time != earlier->change_time) {
+    if (order == ReadOrder::kMetadataFirst) {
+      file_system.RunConcurrently(expected_keys.size() + 1, run_call);
+    } else if (may_lack_creation_time) {
+      keys = file_system.ListExtendedAttributes(file, "");
+    }
+  }
+  return attributes.SetKeys(std::move(keys)).map([&] { return std::move(attributes); });
+}
 
-  const std::size_t read_count = attributes.values_.size();
-  attributes.AddUnreadValues(attributes.GetKeySet() & ~expected_keys);
-  file_system.RunConcurrently(attributes.values_.size() - read_count,
-                              [&](FileSystem& own, std::size_t index) {
-                                attributes.FetchValue(own, attributes.values_[read_count + index]);
-                              });
+SystemResult<ExtendedAttributes> ExtendedAttributes::Prefetch(FileSystem& file_system,
+                                                              Descriptor file,
+                                                              KeySet expected_keys) {
+  // An open relies on the change time, so no value may be older than that.
+  auto attributes = Fetch(file_system, file, ListKeys(expected_keys), ReadOrder::kMetadataFirst);
+  if (!attributes) return attributes;
+  std::vector<Value>& values = attributes->values_;
+  const std::size_t read_count = values.size();
+  for (const char* key : ListKeys(attributes->GetKeySet() & ~expected_keys))
+    values.push_back({key});
+  file_system.RunConcurrently(values.size() - read_count, [&](FileSystem& own, std::size_t index) {
+    attributes->FetchValue(own, values[read_count + index]);
+  });
   return attributes;
 }
 
 SystemResult<ExtendedAttributes> ExtendedAttributes::List(FileSystem& file_system,
                                                           Descriptor file) {
   return ExtendedAttributes(file_system, file, "", {}).ListAgain();
-}
-
-SystemResult<ExtendedAttributes> ExtendedAttributes::PrefetchInfo(FileSystem& file_system,
-                                                                  Descriptor file) {
-  const auto earlier = file_system.GetMetadata(file, Coherence::kSkipped);
-  auto [metadata, keys, value] = CallConcurrently(
-      file_system, [file](FileSystem& own) { return own.GetMetadata(file); },
-      [file](FileSystem& own) { return own.ListExtendedAttributes(file, ""); },
-      [file](FileSystem& own) { return own.ReadExtendedAttribute(file, "", kDosAttributeKey); });
-  if (!metadata) return Fail(metadata.error());
-  ExtendedAttributes attributes(file_system, file, "", *metadata);
-  if (!IsDirectory(*metadata) && metadata->type != FileType::kRegular) return attributes;
-  // A creation time is stored before the first write, so its absence must be as recent as that.
-  if (!value && earlier.map(&FileMetadata::change_time) != metadata->change_time)
-    return List(file_system, file, "", *metadata);
-  attributes.values_.push_back({kDosAttributeKey, std::move(value)});
-  return attributes.SetKeys(std::move(keys)).map([&] { return std::move(attributes); });
 }
 
 ExtendedAttributes ExtendedAttributes::AssumeKeys(FileSystem& file_system, Descriptor file,
@@ -132,10 +139,8 @@ KeySet ExtendedAttributes::GetKeySet() const {
   return static_cast<KeySet>(keys);
 }
 
-void ExtendedAttributes::AddUnreadValues(KeySet keys) {
-  for (std::size_t index = 0; index < kLookupKeys.size(); ++index) {
-    if ((keys >> index & 1U) != 0) values_.push_back({kLookupKeys[index]});
-  }
+void ExtendedAttributes::DiscardValue(std::string_view key) const {
+  std::erase_if(values_, [key](const Value& value) { return value.key == key; });
 }
 
 void ExtendedAttributes::FetchValue(FileSystem& file_system, Value& value) const {
@@ -177,7 +182,7 @@ SystemResult<> ExtendedAttributes::CheckNewKeys(std::span<const std::string> key
 SystemResult<std::optional<std::string>> ExtendedAttributes::ReadValue(const char* key) const {
   if (!HasKey(key)) return std::nullopt;
   const auto fetched = std::ranges::find(values_, std::string_view(key), &Value::key);
-  // A key that was added during Prefetch can have been listed after its value was missed.
+  // A key that was added during Fetch can have been listed after its value was missed.
   auto value = fetched != values_.end() && fetched->data
                    ? fetched->data
                    : file_system_->ReadExtendedAttribute(directory_, name_, key);
@@ -204,12 +209,14 @@ SystemResult<> ExtendedAttributes::RunWithWritePermission(const auto& change) co
 }
 
 SystemResult<> ExtendedAttributes::WriteValue(const char* key, std::string_view value) const {
+  DiscardValue(key);
   return RunWithWritePermission(
       [&] { return file_system_->WriteExtendedAttribute(directory_, "", key, value); });
 }
 
 SystemResult<> ExtendedAttributes::RemoveValue(const char* key) const {
   if (!HasKey(key)) return {};
+  DiscardValue(key);
   const SystemResult<> removed = RunWithWritePermission(
       [&] { return file_system_->RemoveExtendedAttribute(directory_, "", key); });
   return removed == Fail(std::errc::no_message_available) ? SystemResult<>() : removed;

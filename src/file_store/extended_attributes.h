@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "effects/file_system.h"
 
 namespace godwit::files {
@@ -26,6 +28,15 @@ inline constexpr std::size_t kMaxExtendedAttributeKeySize = 255;
 // A subset of the keys whose values describe a file to a lookup, with one bit for each.
 using KeySet = std::uint16_t;
 
+// The keys whose values a caller expects to read. The strings outlive the ExtendedAttributes.
+using ExpectedKeys = absl::InlinedVector<const char*, 4>;
+
+// What a concurrent change can precede and follow, of the calls that run at once.
+enum class ReadOrder : std::uint8_t {
+  kAny,            // For the holder of the attribute lock, and a caller that reads no permissions.
+  kMetadataFirst,  // No key or value is older than the change time.
+};
+
 // The extended attributes of one file, inside a Storage job. One call lists their keys, so an
 // absent attribute costs none. Symbolic links and special files have none.
 class ExtendedAttributes {
@@ -37,15 +48,21 @@ class ExtendedAttributes {
   // Lists the attributes of `file`, after reading its metadata.
   static SystemResult<ExtendedAttributes> List(FileSystem& file_system, Descriptor file);
 
-  // The same with as few serial calls as possible, for a caller that reads the permissions and the
-  // stored attributes: it reads the metadata, the keys and the values of `expected_keys` at once,
-  // and then the remaining values. Requires: `file` has just been looked up, or its metadata read.
+  // The same, but it reads the metadata, the keys and the values of `expected_keys` at once. If
+  // `order` needs that, it reads the last two again after a change that this host has not seen.
+  static SystemResult<ExtendedAttributes> Fetch(FileSystem& file_system, Descriptor file,
+                                                const ExpectedKeys& expected_keys,
+                                                ReadOrder order = ReadOrder::kAny);
+
+  // For a caller that reads the permissions and the stored attributes: Fetch with kMetadataFirst,
+  // and then the remaining values of a lookup at once.
   static SystemResult<ExtendedAttributes> Prefetch(FileSystem& file_system, Descriptor file,
                                                    KeySet expected_keys);
 
-  // Reads the metadata, the keys and the DOS attributes of `file` at once, so that a concurrent
-  // change can precede one of them and follow another.
-  static SystemResult<ExtendedAttributes> PrefetchInfo(FileSystem& file_system, Descriptor file);
+  // For a caller that reads the stored attributes.
+  static SystemResult<ExtendedAttributes> PrefetchInfo(FileSystem& file_system, Descriptor file) {
+    return Fetch(file_system, file, {kDosAttributeKey});
+  }
 
   // For a file that the caller has created, and so knows to have no other keys that matter.
   static ExtendedAttributes AssumeKeys(FileSystem& file_system, Descriptor file,
@@ -97,7 +114,7 @@ class ExtendedAttributes {
 
   SystemResult<> SetKeys(SystemResult<std::vector<std::string>> keys);
   SystemResult<> ProbeKeys();
-  void AddUnreadValues(KeySet keys);
+  void DiscardValue(std::string_view key) const;
   void FetchValue(FileSystem& file_system, Value& value) const;
   SystemResult<> RunWithWritePermission(const auto& change) const;
 
@@ -106,7 +123,7 @@ class ExtendedAttributes {
   std::string name_;
   FileMetadata metadata_;
   std::vector<std::string> keys_;
-  std::vector<Value> values_;  // Those that Prefetch has read.
+  mutable std::vector<Value> values_;  // Those that Fetch has read, until they are changed.
   bool can_list_keys_ = true;
 };
 

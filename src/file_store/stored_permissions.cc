@@ -414,10 +414,28 @@ SystemResult<> WritePermissions(const ExtendedAttributes& file,
   return WriteUnprivilegedNtacl(file, permissions);
 }
 
+SystemResult<> ReplacePermissions(const ExtendedAttributes& file, const FilePermissions& current,
+                                  const FilePermissions& permissions) {
+  // A directory's sticky bit depends on its descriptor, and can be its marker.
+  const bool keeps_posix = permissions.is_stored && permissions.enforces_posix &&
+                           !permissions.posix.is_directory && permissions.posix == current.posix &&
+                           file.HasKey(kNtaclKey);
+  if (keeps_posix && WriteNtacl(file, kNtaclKey, *permissions.descriptor,
+                                access::ComputePosixDigest(permissions.posix))) {
+    return {};
+  }
+  return WritePermissions(file, permissions);
+}
+
 SystemResult<> WriteDurablePermissions(const ExtendedAttributes& file,
                                        const FilePermissions& permissions,
                                        SystemResult<>& sync_result) {
-  if (const auto written = WritePermissions(file, permissions); !written) return written;
+  return WritePermissions(file, permissions).and_then([&] {
+    return SyncPermissions(file, sync_result);
+  });
+}
+
+SystemResult<> SyncPermissions(const ExtendedAttributes& file, SystemResult<>& sync_result) {
   FileSystem& file_system = file.GetFileSystem();
   const auto opened = file_system.OpenFile(file.GetFile(), "", OpenMode::kRead);
   if (!opened) return Fail(errc::io_error);
@@ -426,11 +444,11 @@ SystemResult<> WriteDurablePermissions(const ExtendedAttributes& file,
   return sync_result.map_error([](errc) { return errc::io_error; });
 }
 
-// The descriptor has its final digest at once. Until the last call, the file's mode differs from
-// that digest, so the descriptor is superseded and only the owner has access.
-bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
-                               const FileMetadata& metadata, bool has_inherited_acl,
-                               const FilePermissions& permissions) {
+// The descriptor has its final digest at once. Until the file has its mode, that differs from
+// the digest, so the descriptor is superseded and only the owner has access.
+bool TryPrepareNewPermissions(FileSystem& file_system, Descriptor file,
+                              const FileMetadata& metadata, bool has_inherited_acl,
+                              const FilePermissions& permissions) {
   const PosixPermissions& posix = permissions.posix;
   if (!permissions.enforces_posix || posix.uid != metadata.uid || posix.gid != metadata.gid ||
       posix.special_bits != 0 || posix.default_acl) {
@@ -445,7 +463,7 @@ bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
   } else if (result && has_inherited_acl) {
     result = attributes.RemoveValue(kAccessAclKey);
   }
-  return result && file_system.SetMode(file, posix.acl.GetMode());
+  return result.has_value();
 }
 
 bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,

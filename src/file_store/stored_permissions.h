@@ -36,17 +36,26 @@ SystemResult<FilePermissions> ReadPermissions(const ExtendedAttributes& file);
 // Requires: the file's attribute lock, or that no other client can reach the file.
 SystemResult<> WritePermissions(const ExtendedAttributes& file, const FilePermissions& permissions);
 
-// Also syncs the file. An error in `sync_result` can be the storage's only report that writes to
-// the file are lost, so the caller passes it to LostWrites.
+// The same with one call, if `current`, which was read under that lock, differs from `permissions`
+// only in the stored descriptor.
+SystemResult<> ReplacePermissions(const ExtendedAttributes& file, const FilePermissions& current,
+                                  const FilePermissions& permissions);
+
+// Syncs the file through a new descriptor. An error in `sync_result` can be the storage's only
+// report that writes to the file are lost, so the caller passes it to LostWrites.
+SystemResult<> SyncPermissions(const ExtendedAttributes& file, SystemResult<>& sync_result);
+
+// WritePermissions and SyncPermissions.
 SystemResult<> WriteDurablePermissions(const ExtendedAttributes& file,
                                        const FilePermissions& permissions,
                                        SystemResult<>& sync_result);
 
-// Gives a new regular file `permissions` and clears its creation marker, with the fewest calls.
-// Returns false if that needs WritePermissions, which may follow whatever this has written.
-bool TryCompleteNewPermissions(FileSystem& file_system, Descriptor file,
-                               const FileMetadata& metadata, bool has_inherited_acl,
-                               const FilePermissions& permissions);
+// Gives a new regular file `permissions` with the fewest calls, except for their mode, which the
+// caller sets next. Returns false if that needs WritePermissions, which may follow whatever this
+// has written.
+bool TryPrepareNewPermissions(FileSystem& file_system, Descriptor file,
+                              const FileMetadata& metadata, bool has_inherited_acl,
+                              const FilePermissions& permissions);
 
 // Returns true if one call shows that the file still has the stored descriptor of `permissions`, or
 // still has none. False proves nothing.

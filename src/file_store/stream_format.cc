@@ -27,10 +27,6 @@ struct Anchor {
   std::size_t extent_count = 0;
 };
 
-std::string MakeKey(std::string_view name) {
-  return std::string(kStreamKeyPrefix).append(name).append(kDataType);
-}
-
 // Extents count from 1. Samba's key has no room for the longest names.
 std::string MakeExtentKey(std::string_view name, std::size_t number) {
   std::string key = fmt::format("{}{}.{}{}", kStreamExtentKeyPrefix, number, name, kDataType);
@@ -45,7 +41,7 @@ SystemResult<std::string> ReadPart(const ExtendedAttributes& file, const std::st
 }
 
 SystemResult<Anchor> ReadAnchor(const ExtendedAttributes& file, std::string_view name) {
-  return ReadPart(file, MakeKey(name)).map([](std::string value) {
+  return ReadPart(file, MakeAnchorKey(name)).map([](std::string value) {
     if (value.empty()) return Anchor();
     const auto extent_count = static_cast<unsigned char>(value.back());
     value.pop_back();
@@ -71,7 +67,7 @@ SystemResult<> RemoveExtents(const ExtendedAttributes& file, std::string_view na
 }
 
 SystemResult<> RemoveParts(const ExtendedAttributes& file, std::string_view name) {
-  return file.RemoveValue(MakeKey(name).c_str()).and_then([&] {
+  return file.RemoveValue(MakeAnchorKey(name).c_str()).and_then([&] {
     return RemoveExtents(file, name, 0);
   });
 }
@@ -82,7 +78,8 @@ SystemResult<std::vector<std::string>> ListObsoleteNames(const ExtendedAttribute
   if (!value) return Fail(value.error());
   std::vector<std::string> names;
   boost::split(names, *value, [](char character) { return character == '/'; });
-  if (names.size() < 2 || !file.HasKey(MakeKey(names[0])) || !file.HasKey(MakeKey(names[1])))
+  if (names.size() < 2 || !file.HasKey(MakeAnchorKey(names[0])) ||
+      !file.HasKey(MakeAnchorKey(names[1])))
     return {};
   const auto copy = ReadStream(file, names[0], locking::MakeUnboundedRange(0));
   const auto data = ReadStream(file, names[1], locking::MakeUnboundedRange(0));
@@ -114,7 +111,7 @@ SystemResult<> WriteParts(const ExtendedAttributes& file, std::string_view name,
   const auto write_anchor = [&] {
     std::string anchor(data.substr(0, kMaxExtendedAttributeSize - 1));
     anchor.push_back(static_cast<char>(count));
-    return file.WriteValue(MakeKey(name).c_str(), anchor);
+    return file.WriteValue(MakeAnchorKey(name).c_str(), anchor);
   };
   // No anchor counts an extent that follows a short one.
   const bool is_shortened = count < CountExtents(previous_data);
@@ -137,7 +134,7 @@ SystemResult<> StoreStream(const ExtendedAttributes& file, std::string_view name
     if (anchor->extent_count > 0 && anchor->GetExtentSize() != kMaxExtendedAttributeSize)
       return Fail(kFileSystemLimitError);
   }
-  std::vector keys{MakeKey(name)};
+  std::vector keys{MakeAnchorKey(name)};
   for (std::size_t number = previous_count + 1; number <= CountExtents(data); ++number)
     keys.push_back(MakeExtentKey(name, number));
   if (const SystemResult<> checked = file.CheckNewKeys(keys); !checked) return checked;
@@ -155,6 +152,10 @@ SystemResult<> StoreStream(const ExtendedAttributes& file, std::string_view name
 }
 
 }  // namespace
+
+std::string MakeAnchorKey(std::string_view name) {
+  return std::string(kStreamKeyPrefix).append(name).append(kDataType);
+}
 
 std::vector<std::string_view> GetStreamNames(const ExtendedAttributes& file) {
   std::vector<std::string_view> names;
@@ -183,7 +184,7 @@ std::optional<StreamPath> ParseStreamPath(std::string_view path) {
 
 SystemResult<std::optional<std::string>> FindStream(const ExtendedAttributes& file,
                                                     std::string_view name) {
-  if (!file.CanListKeys() && file.HasKey(MakeKey(name))) return std::string(name);
+  if (!file.CanListKeys() && file.HasKey(MakeAnchorKey(name))) return std::string(name);
   const auto names = ListCurrentNames(file);
   if (!names) return Fail(names.error());
   if (std::ranges::find(*names, name) != names->end()) return std::string(name);

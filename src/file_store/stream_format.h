@@ -32,6 +32,9 @@ struct StreamPath {
 // Splits "FILE:STREAM:$DATA", whose last part is optional. Returns nullopt for invalid syntax.
 std::optional<StreamPath> ParseStreamPath(std::string_view path);
 
+// Returns the key of the attribute that has the start of the stream's data.
+std::string MakeAnchorKey(std::string_view name);
+
 // Returns the stored spelling of the stream whose name equals `name` without case.
 SystemResult<std::optional<std::string>> FindStream(const ExtendedAttributes& file,
                                                     std::string_view name);

@@ -249,9 +249,9 @@ struct Context {
   StreamRenamer stream_renamer{locks,    handles, descriptors,    remover,
                                reporter, syncer,  attribute_jobs, replaced_files};
   PathSnapshots snapshots{environment, storage, locks, gate, profiler, resolver};
-  SecurityDescriptors permissions{storage, locks,    handles,       entry_locks, resolver,
-                                  volumes, locator,  lost_writes,   descriptors, modifications,
-                                  moves,   reporter, handle_closer, opener};
+  SecurityDescriptors permissions{storage, locks,    handles,        entry_locks,   resolver,
+                                  volumes, locator,  lost_writes,    descriptors,   modifications,
+                                  moves,   reporter, attribute_jobs, handle_closer, opener};
   HandleTransfer transfer{locks,         handles, used_directories, descriptors, lost_writes,
                           modifications, tunnels, syncer,           data_cache};
   HiddenLinkSweeper sweeper{{environment, storage, locks, gate, handles, handle_closer}};

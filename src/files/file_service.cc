@@ -257,7 +257,8 @@ Task<Result<FileInfo>> FileService::QueryInfo(Handle& handle) {
 }
 
 Task<Result<FileInfo>> FileService::QueryFinalInfo(Handle& handle) {
-  return context_->attributes.QueryFinalInfo(handle);
+  return context_->handle_closer.QueryDuringSync(handle,
+                                                 context_->attributes.QueryFinalInfo(handle));
 }
 
 Task<Status> FileService::SetAttributes(Handle& handle, AttributeUpdate update) {

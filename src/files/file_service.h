@@ -140,6 +140,7 @@ class FileService {
   HandleInfo GetHandleInfo(const Handle& handle) const;
   Task<Result<FileInfo>> QueryInfo(Handle& handle);
   // For the answer to a close. Like StatPath, it can miss a change that has bypassed the cluster.
+  // It makes that close's sync meanwhile.
   Task<Result<FileInfo>> QueryFinalInfo(Handle& handle);
   // Needs kWriteAttributes. For an update of `is_sparse` alone, write or append access suffices.
   Task<Status> SetAttributes(Handle& handle, AttributeUpdate update);

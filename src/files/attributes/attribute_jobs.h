@@ -3,6 +3,7 @@
 #include <type_traits>
 
 #include "file_store/stored_attributes.h"
+#include "file_store/stored_permissions.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/io/modification_claims.h"
 
@@ -19,25 +20,34 @@ class AttributeJobs {
         modifications_(modifications) {}
 
   // Returns `job(attributes)`, which is a SystemResult, from a Storage job on the handle's file.
-  // The caller holds a HandleTable::Call.
+  // The caller holds a HandleTable::Call. ExtendedAttributes::Fetch describes the last two.
   template <typename Job,
             typename Value = std::invoke_result_t<Job, ExtendedAttributes>::value_type>
-  Task<Result<Value>> RunAttributeJob(Handle& handle, Job job) {
+  Task<Result<Value>> RunAttributeJob(Handle& handle, Job job, ExpectedKeys expected_keys = {},
+                                      ReadOrder order = ReadOrder::kAny) {
     const auto pin = co_await descriptors_.AcquireDescriptor(handle);
     if (!pin) co_return Fail(pin.error());
     auto result = co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
-      return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(job);
+      return ExtendedAttributes::Fetch(file_system, *(*pin)->descriptor, expected_keys, order)
+          .and_then(job);
     });
     co_return std::move(result).map_error([](std::errc error) { return ToStatus(error); });
+  }
+
+  // Without the attribute lock, `order` must be kMetadataFirst.
+  Task<Result<FilePermissions>> ReadHandlePermissions(Handle& handle,
+                                                      ReadOrder order = ReadOrder::kMetadataFirst) {
+    return RunAttributeJob(handle, ReadPermissions, {kNtaclKey, kAccessAclKey}, order);
   }
 
   // Commits the request, and runs a job that writes an attribute, which advances the file's change
   // time. The caller also holds LockAttributes.
   template <typename Job>
-  Task<Result<void>> RunAttributeChange(Handle& handle, Job job) {
+  Task<Result<void>> RunAttributeChange(Handle& handle, Job job, ExpectedKeys expected_keys = {}) {
     const Status status = co_await modifications_.RunChange(
         handle, Modification::kData, [&](EffectToken) -> Task<Status> {
-          const Result<void> result = co_await RunAttributeJob(handle, std::move(job));
+          const Result<void> result =
+              co_await RunAttributeJob(handle, std::move(job), expected_keys);
           co_return result ? Status::kSuccess : result.error();
         });
     if (status != Status::kSuccess) co_return Fail(status);

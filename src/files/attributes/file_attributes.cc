@@ -32,7 +32,7 @@ SystemResult<> ApplyUpdate(FileSystem& file_system, const MountInfo& mount, Desc
   const bool sets_times = update.access_time || update.modification_time;
   if (!update.modification_time && !ChangesStoredAttributes(update))
     return sets_times ? file_system.SetTimes(file, update.access_time, {}) : SystemResult<>();
-  const auto previous = ExtendedAttributes::List(file_system, file);
+  const auto previous = ExtendedAttributes::PrefetchInfo(file_system, file);
   if (!previous) return Fail(previous.error());
   const auto update_attributes = [&](const ExtendedAttributes& attributes) {
     return UpdateStoredAttributes(attributes, update).map([](const StoredAttributes&) {});
@@ -50,7 +50,8 @@ SystemResult<> ApplyUpdate(FileSystem& file_system, const MountInfo& mount, Desc
   effects.has_written_attributes |= *set;
   if (!ChangesStoredAttributes(update)) return {};
   // These come second, because they contain the modification time as the storage has rounded it.
-  const SystemResult<> updated = previous->ListAgain().and_then(update_attributes);
+  const SystemResult<> updated =
+      ExtendedAttributes::PrefetchInfo(file_system, file).and_then(update_attributes);
   if (!updated) {
     const FileMetadata& metadata = previous->GetMetadata();
     effects.is_partial = !SetExplicitTimes(
@@ -210,7 +211,7 @@ Task<Status> FileAttributes::CheckHandleAccess(Handle& handle, const Tree& tree,
   if (is_creator) co_return Status::kSuccess;
   const HandleTable::Call call(handles_, handle);
   // The file can have lost its path. The parent directory can grant the first two rights.
-  const auto permissions = co_await attribute_jobs_.RunAttributeJob(handle, ReadPermissions);
+  const auto permissions = co_await attribute_jobs_.ReadHandlePermissions(handle);
   if (!permissions) co_return permissions.error();
   AccessMask available = kDelete | kReadAttributes | GetOwnAccess(tree, *permissions);
   if (user.is_administrator) available |= access::kAdministratorRights;

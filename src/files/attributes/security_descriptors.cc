@@ -7,6 +7,7 @@
 #include "file_store/access_rules.h"
 #include "file_store/client_paths.h"
 #include "file_store/recycle_bin_format.h"
+#include "files/attributes/attribute_jobs.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/directories/change_reporter.h"
 #include "files/handles/handle_closer.h"
@@ -18,6 +19,7 @@
 #include "namespace/resolution/entry_locks.h"
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
+#include "namespace/transactions/link_names.h"
 #include "namespace/transactions/move_counter.h"
 #include "records/lock_service.h"
 #include "volumes/share_roots.h"
@@ -66,17 +68,6 @@ bool KeepInheritedEntries(const FilePermissions& root, access::Acl& dacl) {
 
 }  // namespace
 
-Task<Result<FilePermissions>> SecurityDescriptors::ReadHandlePermissions(Handle& handle) {
-  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
-  if (!pin) co_return Fail(pin.error());
-  auto permissions =
-      co_await storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return ExtendedAttributes::List(file_system, *(*pin)->descriptor).and_then(ReadPermissions);
-      });
-  if (!permissions) co_return Fail(ToStatus(permissions));
-  co_return *std::move(permissions);
-}
-
 // Fails if the entry is absent.
 Task<Result<Location>> SecurityDescriptors::ReadPathPermissions(const Tree& tree,
                                                                 std::string_view path,
@@ -104,12 +95,21 @@ Task<Status> SecurityDescriptors::InheritAcrossMount(const Tree& tree, std::stri
   co_return Status::kSuccess;
 }
 
+// A rename or replacement tells this node its names before its first call, so a single one is the
+// link's name.
+Task<Result<Location>> SecurityDescriptors::FindLinkName(const Handle& handle) {
+  const auto names = GetCandidateNames(handle, locks_.FindLinkState(*handle.claim));
+  if (names.size() == 1)
+    co_return MakeEntryAddress(GetFileKey(handle).file_system_id, names.front());
+  co_return co_await locator_.ReadLink(handle, /*uses_cache=*/true);
+}
+
 // A save reads the permissions of its source and its target under their entry locks. Fails with
 // kDeletePending if one has replaced the handle's file, whose permissions then protect nothing.
 Task<Result<EntryLock>> SecurityDescriptors::LockLinkName(const Handle& handle) {
   if (handle.is_directory) co_return EntryLock();
   for (Result<EntryLock> lock;;) {
-    const auto link = co_await locator_.ReadLink(handle, /*uses_cache=*/true);
+    const auto link = co_await FindLinkName(handle);
     if (!link) co_return Fail(link.error());
     if (IsInternalName(GetLastName(GetParentPath(link->path)))) {
       co_return Fail(Status::kDeletePending);
@@ -214,7 +214,7 @@ Task<Result<access::DescriptorPointer>> SecurityDescriptors::QueryDescriptor(Han
     if (const auto location = co_await locator_.LookUpLink(handle))
       co_return GetQueriedDescriptor(*handle.tree, location->permissions.value());
   }
-  const auto permissions = co_await ReadHandlePermissions(handle);
+  const auto permissions = co_await attribute_jobs_.ReadHandlePermissions(handle);
   if (!permissions) co_return Fail(permissions.error());
   co_return GetQueriedDescriptor(*handle.tree, *permissions);
 }
@@ -238,7 +238,7 @@ Task<Status> SecurityDescriptors::SetDescriptor(Handle& handle, access::Descript
   const auto lock =
       co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));
   if (!lock) co_return lock.error();
-  const auto current = co_await ReadHandlePermissions(handle);
+  const auto current = co_await attribute_jobs_.ReadHandlePermissions(handle, ReadOrder::kAny);
   if (!current) co_return current.error();
   const auto permissions = PlanPermissionUpdate(*handle.tree, *current, update);
   if (!permissions) co_return permissions.error();
@@ -247,25 +247,34 @@ Task<Status> SecurityDescriptors::SetDescriptor(Handle& handle, access::Descript
     co_return Status::kSuccess;
   }
 
-  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  auto pin = co_await descriptors_.AcquireDescriptor(handle);
   if (!pin) co_return pin.error();
+  // A writer's own descriptor saves the open and the close of another, and its close the sync.
+  const bool syncs_own_descriptor = !handle.is_directory &&
+                                    handle.sync_status == Status::kSuccess &&
+                                    HasAccess(handle, locking::Access::kWrite);
   SystemResult<> sync_result;
   records::ScopedLock tracked_call = lost_writes_.TrackCall(GetFileKey(handle));
   const auto write_permissions = [&](FileSystem& file_system) {
-    return ToStatus(ExtendedAttributes::List(file_system, *(*pin)->descriptor)
-                        .and_then([&](const ExtendedAttributes& file) {
-                          return PreserveReadOnlyAttribute(file).and_then([&] {
-                            return WriteDurablePermissions(file, *permissions, sync_result);
-                          });
-                        }));
+    const auto file = ExtendedAttributes::PrefetchInfo(file_system, *(*pin)->descriptor);
+    const SystemResult<> written = file.and_then(PreserveReadOnlyAttribute).and_then([&] {
+      return ReplacePermissions(*file, *current, *permissions);
+    });
+    return ToStatus(written && !syncs_own_descriptor ? SyncPermissions(*file, sync_result)
+                                                     : written);
   };
-  const Status write_status = co_await modifications_.RunChange(
+  Status write_status = co_await modifications_.RunChange(
       handle, Modification::kPermissions,
       [&](EffectToken) { return storage_.Run(GetJobKey(handle), write_permissions); });
   if (write_status == Status::kCancelled) co_return write_status;
   if (!sync_result && !handle.is_directory)
     co_await lost_writes_.ReportLoss(GetFileKey(handle), sync_result.error());
   tracked_call = {};
+  pin->reset();
+  if (syncs_own_descriptor && write_status == Status::kSuccess &&
+      co_await descriptors_.SyncWrites(handle, /*is_forced=*/true) != Status::kSuccess) {
+    write_status = Status::kUnexpectedIoError;
+  }
   // The entries that inherit the previous permissions must exist when the caller lists them.
   if (handle.is_directory)
     std::ignore = co_await WaitForCreations(handle).WithInterruption(nullptr);

@@ -8,6 +8,7 @@
 namespace godwit::files {
 
 struct ResolvedPaths;
+class AttributeJobs;
 class ChangeReporter;
 class DescriptorCache;
 class EntryLock;
@@ -31,7 +32,8 @@ class SecurityDescriptors {
                       EntryLocks& entry_locks, PathResolver& resolver, NestedVolumes& volumes,
                       LinkLocator& locator, LostWrites& lost_writes, DescriptorCache& descriptors,
                       ModificationClaims& modifications, MoveCounter& moves,
-                      ChangeReporter& reporter, HandleCloser& handle_closer, FileOpener& opener)
+                      ChangeReporter& reporter, AttributeJobs& attribute_jobs,
+                      HandleCloser& handle_closer, FileOpener& opener)
       : storage_(storage),
         locks_(locks),
         handles_(handles),
@@ -44,6 +46,7 @@ class SecurityDescriptors {
         modifications_(modifications),
         moves_(moves),
         reporter_(reporter),
+        attribute_jobs_(attribute_jobs),
         handle_closer_(handle_closer),
         opener_(opener) {}
 
@@ -58,11 +61,11 @@ class SecurityDescriptors {
   Task<Result<MoveCounts>> CountMoves(const Tree& tree, std::string_view path);
 
  private:
-  Task<Result<FilePermissions>> ReadHandlePermissions(Handle& handle);
   Task<Result<Location>> ReadPathPermissions(const Tree& tree, std::string_view path,
                                              ResolveOptions options);
   Task<Status> InheritAcrossMount(const Tree& tree, std::string_view path, const Tree& nested_tree,
                                   access::DescriptorUpdate& update);
+  Task<Result<Location>> FindLinkName(const Handle& handle);
   Task<Result<EntryLock>> LockLinkName(const Handle& handle);
   Task<Status> WaitForCreations(const Handle& directory);
 
@@ -78,6 +81,7 @@ class SecurityDescriptors {
   ModificationClaims& modifications_;
   MoveCounter& moves_;
   ChangeReporter& reporter_;
+  AttributeJobs& attribute_jobs_;
   HandleCloser& handle_closer_;
   FileOpener& opener_;
 };

@@ -77,22 +77,11 @@ void DescriptorCache::CloseLater(const Handle& handle, OwnedDescriptor descripto
 
 Task<> DescriptorCache::CloseDescriptor(Handle& handle) {
   if (handle.sync_status != Status::kSuccess) co_await DiscardLostData(handle);
-  if (handle.cached_descriptor && handle.cached_descriptor->write_count > 0 &&
-      !handle.tree->root->mount.info.is_local) {
-    // Another node may open the file as soon as the share mode is released, and this host can have
-    // cached a size; see ChangeSize.
-    if (!HasAny(handle.share, locking::kDataAccess)) std::ignore = co_await SyncWrites(handle);
-    const Pin entry = PinDescriptor(*handle.cached_descriptor);
-    if (!entry->IsDirty()) {
-      const records::ScopedLock call = lost_writes_.TrackCall(entry->file);
-      const SystemResult<> closed = co_await storage_.Run(
-          GetJobKey(handle), [file = entry->descriptor.Release()](FileSystem& file_system) {
-            return file_system.CloseFile(file);
-          });
-      if (!closed && !IsMountError(closed.error()))
-        co_await lost_writes_.ReportLoss(handle, closed.error());
-    }
-  }
+  // Another node may open the file as soon as the share mode is released, and this host can have
+  // cached a size; see ChangeSize.
+  if (!handle.tree->root->mount.info.is_local && !HasAny(handle.share, locking::kDataAccess))
+    std::ignore = co_await SyncWrites(handle);
+  // A sync includes what a close does, so the close itself can only report other handles' losses.
   RemoveDescriptor(handle);
 }
 

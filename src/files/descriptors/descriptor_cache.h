@@ -56,8 +56,7 @@ class DescriptorCache {
   // Requires: the handle's descriptor, if any, is not pinned.
   void RemoveDescriptor(Handle& handle);
   // The same for a handle that is being closed and has no call. On network storage it first syncs
-  // a handle that shares nothing, and waits for the close of a written descriptor, whose error
-  // fails the handle.
+  // a handle that shares nothing.
   Task<> CloseDescriptor(Handle& handle);
   // Closes the descriptor that the readers of `file` have left open, since it is being removed.
   void CloseRetainedDescriptor(records::RecordKey file);

@@ -1,5 +1,6 @@
 #include "files/handles/handle_closer.h"
 
+#include "effects/background_task.h"
 #include "effects/concurrent_tasks.h"
 #include "effects/interruption.h"
 #include "file_store/owned_descriptor.h"
@@ -16,6 +17,7 @@
 #include "namespace/transactions/link_remover.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -97,6 +99,25 @@ Task<Status> HandleCloser::SyncBeforeClose(Handle& handle) {
       (co_await RunConcurrently(environment_.scheduler, std::move(tasks))).front();
   if (status != Status::kSuccess || !(is_dirty || handle.has_unflushed_changes)) co_return status;
   co_return co_await replaced_files_.CheckFileIsNamed(handle);
+}
+
+Task<Result<FileInfo>> HandleCloser::QueryDuringSync(Handle& handle, Task<Result<FileInfo>> query) {
+  const locking::LinkState* link = locks_.FindLinkState(*handle.claim);
+  if (handle.stream || !handle.cached_descriptor || !handle.cached_descriptor->IsDirty() ||
+      handle.call_count > 0 || handle.is_delete_on_close || handle.is_write_through ||
+      (link != nullptr && link->is_delete_pending) || handle.tree->root->mount.info.is_local) {
+    co_return co_await query;
+  }
+  const HandleTable::Call call(handles_, handle);
+  handle.has_unsynced_attributes = false;
+  // The close finds a failure in `sync_status`, or else repeats the sync of the name.
+  const auto sync_handle = [&]() -> Task<> { std::ignore = co_await syncer_.SyncHandle(handle); };
+  BackgroundTask sync(environment_.scheduler);
+  sync.Start(sync_handle());
+  const Result<FileInfo> info = co_await query;
+  if (modifications_.NeedsCompletion(handle)) std::ignore = co_await CompleteEntryValue(handle);
+  co_await sync.WaitForCompletion();
+  co_return info;
 }
 
 // Closes the handle in its record, and removes the link's names if it is the last. With

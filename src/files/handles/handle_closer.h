@@ -53,6 +53,8 @@ class HandleCloser {
   Task<Status> Close(Handle& handle, Interruption* interruption = nullptr,
                      bool is_withdrawable = false);
   void AbandonHandle(Handle& handle);
+  // Awaits `query`, whose result the handle's close returns, beside that close's sync.
+  Task<Result<FileInfo>> QueryDuringSync(Handle& handle, Task<Result<FileInfo>> query);
 
  private:
   Task<Status> WaitForCalls(const Handle& handle, Interruption* withdrawal);

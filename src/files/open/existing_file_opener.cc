@@ -1,7 +1,7 @@
 #include "files/open/existing_file_opener.h"
 
+#include "effects/background_task.h"
 #include "effects/interruption.h"
-#include "effects/wait_queue.h"
 #include "file_store/access_rules.h"
 #include "file_store/creation_jobs.h"
 #include "file_store/open_jobs.h"
@@ -64,7 +64,12 @@ class ExistingFileOpener::Open {
     attempt_.options.access = *access;
     if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition) ||
         options.can_modify_stream) {
-      path_check_.Spawn(VerifyPath(location_.parent.CopyAddress()));
+      path_check_.Start(VerifyPath(location_.parent.CopyAddress()));
+    }
+    if (AccessesData(GetOpenMode(GetInitialAccess(options))) && !IsDirectory(*location_.metadata) &&
+        !tree_.options.is_storage_exclusive &&
+        owner_.resolver_.NeedsPrefetch(tree_, location_.parent)) {
+      path_check_.Start(owner_.resolver_.PrefetchDirectory(tree_, location_.parent.CopyAddress()));
     }
     auto result = co_await OpenFile();
     // A refusal counts only if the file still has the path.
@@ -78,12 +83,11 @@ class ExistingFileOpener::Open {
   Task<> VerifyPath(Directory parent) {
     path_check_time_ = owner_.environment_.scheduler.GetTime();
     path_status_ = co_await owner_.resolver_.VerifyDirectory(tree_, parent);
-    path_completion_.NotifyAll();
   }
 
   // Precedes the open's first change, and its success.
   Task<Status> WaitForPathCheck() {
-    while (!path_check_.IsEmpty()) co_await path_completion_.Wait();
+    co_await path_check_.WaitForCompletion();
     co_return path_status_;
   }
 
@@ -433,10 +437,9 @@ class ExistingFileOpener::Open {
   bool was_name_tentative_ = false;
   std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
   // It overlaps the record's grant and the file's validation.
-  TaskScope path_check_;
+  BackgroundTask path_check_{owner_.environment_.scheduler};
   Time path_check_time_ = Time::min();
   Status path_status_ = Status::kSuccess;
-  WaitQueue path_completion_{owner_.environment_.scheduler};
 };
 
 Task<Result<OpenResult>> ExistingFileOpener::OpenExistingFile(OpenAttempt& attempt,

@@ -1,5 +1,8 @@
 #include "files/open/file_creator.h"
 
+#include <atomic>
+
+#include "effects/background_task.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/creation_jobs.h"
@@ -53,7 +56,11 @@ class FileCreator::Creation {
     services_.profiler.CountRequest(&FileActivity::open_count, location_.GetFileKey(),
                                     location_.path);
 
-    attempt_.permit.AllowRevocation();
+    if (is_directory_) {
+      attempt_.permit.AllowRevocation();
+    } else {
+      preparation_.Start(PrepareFile());
+    }
     // The request is committed, but its wait for the record can be withdrawn by removing the entry.
     Interruption* const request = co_await GetInterruption();
     Interruption withdrawal{
@@ -61,10 +68,13 @@ class FileCreator::Creation {
         .abandoned_tasks = services_.transactions.locks.GetBackgroundTasks(),
         .is_requested = [request] { return request != nullptr && request->is_requested(); }};
     const auto grant = co_await OpenUnusedRecord(&withdrawal).WithInterruption(nullptr);
+    Handle* const new_handle = grant ? &attempt_.AddHandle(*grant->claim) : nullptr;
+    can_complete_ = grant && !is_lease_key_refused_;
+    co_await preparation_.WaitForCompletion();
     if (!grant && grant.error() == Status::kWithdrawn) co_return Fail(Status::kWithdrawn);
     // The file exists now, so neither kRetry nor a conflict status would be true.
     if (!grant) co_return Fail(Status::kUnexpectedIoError);
-    Handle& handle = attempt_.AddHandle(*grant->claim);
+    Handle& handle = *new_handle;
     Result<EntryValue> value = Fail(Status::kInvalidParameter);
     if (!is_lease_key_refused_)
       value = co_await (is_directory_ ? CompleteDirectory() : CompleteFile());
@@ -114,6 +124,20 @@ class FileCreator::Creation {
     co_return co_await transaction.Apply(
         services_.transactions.storage.Run(GetJobKey(), JobLength::kShort, create_entry),
         {&change, 1});
+  }
+
+  // Overlaps the record's grant. If that has arrived by the end of the job, the job also completes
+  // the file, which saves two thread switches.
+  Task<> PrepareFile() {
+    update_ = PlanAttributes();
+    co_await services_.transactions.storage.Run(
+        GetJobKey(), JobLength::kShort, [this](FileSystem& file_system) {
+          prepared_ = PrepareNewFile(file_system, update_, location_);
+          if (!can_complete_) return;
+          value_ =
+              CompleteEntry(file_system, services_.closer, tree_, update_, location_, prepared_);
+        });
+    if (!value_) attempt_.permit.AllowRevocation();
   }
 
   // The claim remains for the handle's changes.
@@ -174,6 +198,8 @@ class FileCreator::Creation {
       const bool is_used = grant ? grant->may_have_other_open : grant.error() != Status::kRetry;
       const bool is_withdrawn = !grant && grant.error() == Status::kWithdrawn;
       if (!is_withdrawn && !has_intent && (!can_reject || !is_used)) co_return grant;
+      co_await preparation_.WaitForCompletion();
+      prepared_.reset();
       if (grant) {
         // It only keeps the close from waiting for a restored deletion, which can be abandoned too.
         const auto reuse_lock = co_await AwaitUnlessUrgent(
@@ -278,7 +304,10 @@ class FileCreator::Creation {
 
   // The name stays locked until the creation marker is cleared, which would undo another handle's
   // change of the mode.
-  Task<Result<EntryValue>> CompleteFile() { return RunCompletionJob(PlanAttributes()); }
+  Task<Result<EntryValue>> CompleteFile() {
+    if (value_) co_return *std::move(value_);
+    co_return co_await RunCompletionJob(prepared_ ? update_ : PlanAttributes());
+  }
 
   // A directory has lost its marker, so other handles can already change its attributes.
   Task<Result<EntryValue>> CompleteDirectory() {
@@ -307,7 +336,7 @@ class FileCreator::Creation {
       co_return Fail(status);
     co_return co_await services_.transactions.storage.Run(
         GetJobKey(), JobLength::kShort, [&](FileSystem& file_system) {
-          return CompleteEntry(file_system, services_.closer, tree_, update, location_);
+          return CompleteEntry(file_system, services_.closer, tree_, update, location_, prepared_);
         });
   }
 
@@ -319,6 +348,12 @@ class FileCreator::Creation {
   const bool is_directory_;
   bool is_lease_key_refused_ = false;
   EntryClaim claim_;
+  // The job of PrepareFile reads the first two, and writes the next two.
+  std::atomic<bool> can_complete_ = false;
+  std::optional<AttributeUpdate> update_;
+  std::optional<PreparedFile> prepared_;
+  std::optional<Result<EntryValue>> value_;
+  BackgroundTask preparation_{services_.environment.scheduler};
 };
 
 Task<Result<OpenResult>> FileCreator::CreateFile(OpenAttempt& attempt) {

@@ -26,9 +26,12 @@ bool HasStreamAccess(const Handle& handle, Access classes) {
 }  // namespace
 
 Task<Result<std::string>> StreamData::ReadRange(Handle& handle, locking::ByteRange range) {
-  return attribute_jobs_.RunAttributeJob(handle, [&handle, range](const ExtendedAttributes& file) {
+  const std::string key = MakeAnchorKey(handle.stream->name);
+  const auto read_stream = [&handle, range](const ExtendedAttributes& file) {
     return ReadStream(file, handle.stream->name, range);
-  });
+  };
+  co_return co_await attribute_jobs_.RunAttributeJob(handle, read_stream,
+                                                     ExpectedKeys(1, key.c_str()));
 }
 
 // Awaits `change(data)`, which modifies the stream's data in memory or fails, and stores the
@@ -45,12 +48,14 @@ Task<Status> StreamData::ChangeStream(Handle& handle, Change change) {
     if (!reservation) co_return reservation.error();
     bool has_set_archive = false;
     descriptors_.MarkStreamWritten(handle);  // A loss can be reported before the job has ended.
-    const auto written = co_await attribute_jobs_.RunAttributeChange(handle, [&](const auto& file) {
+    const auto write_stream = [&](const auto& file) {
       return WriteStream(file, handle.stream->name, data, *previous_data).map([&] {
         // Any error would deny that the stream has changed.
         has_set_archive = SetArchiveAttribute(file).value_or(true);
       });
-    });
+    };
+    const auto written = co_await attribute_jobs_.RunAttributeChange(
+        handle, write_stream, ExpectedKeys(1, kDosAttributeKey));
     if (has_set_archive) modifications_.RecordAttributeChange(handle);
     if (!written) co_return written.error();
     descriptors_.MarkStreamWritten(handle);
@@ -128,12 +133,14 @@ Task<Status> StreamData::SetStreamSize(Handle& handle, std::uint64_t size, bool 
 
 Task<Result<FileInfo>> StreamData::QueryStreamInfo(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
-  co_return co_await attribute_jobs_.RunAttributeJob(handle, [&handle](
-                                                                 const ExtendedAttributes& file) {
+  const std::string key = MakeAnchorKey(handle.stream->name);
+  const ExpectedKeys expected_keys{key.c_str(), kDosAttributeKey};
+  const auto read_info = [&handle](const ExtendedAttributes& file) {
     return ReadStreamSize(file, handle.stream->name).and_then([&](std::uint64_t size) {
       return ReadFileInfo(file).map([&](const FileInfo& info) { return ToStreamInfo(info, size); });
     });
-  });
+  };
+  co_return co_await attribute_jobs_.RunAttributeJob(handle, read_info, expected_keys);
 }
 
 HandleInfo StreamData::AddStreamInfo(const Handle& handle, HandleInfo info) {

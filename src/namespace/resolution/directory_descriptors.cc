@@ -1,5 +1,6 @@
 #include "namespace/resolution/directory_descriptors.h"
 
+#include "file_store/entry_jobs.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -11,8 +12,9 @@ constexpr Duration kSweepInterval = 2s;
 constexpr std::ptrdiff_t kMaxConcurrentNameCount = 16;
 
 // Opens the part of the directory's path that follows `base`, or all of it if `base` is closed.
-Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory& directory,
-                                        const OwnedDescriptor& base, std::size_t base_path_size) {
+Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const ShareRoot& root,
+                                        const Directory& directory, const OwnedDescriptor& base,
+                                        std::size_t base_path_size) {
   const auto to_failure = [](std::errc error) {
     const bool is_outdated = IsRemovalError(error) || error == std::errc::not_a_directory ||
                              error == std::errc::too_many_symbolic_link_levels;
@@ -24,7 +26,9 @@ Result<ScopedDescriptor> OpenAndCompare(FileSystem& file_system, const Directory
           : file_system.OpenRoot(ToSystemPath(directory.path));
   if (!opened) return to_failure(opened.error());
   ScopedDescriptor descriptor(file_system, *opened);
-  const auto metadata = file_system.GetMetadata(*descriptor);
+  const auto metadata = file_system.GetMetadata(
+      *descriptor, root.is_on_fuse ? GetIdentityCoherence(GetIdentity(directory.metadata))
+                                   : Coherence::kEnforced);
   if (!metadata) return to_failure(metadata.error());
   if (!IsDirectory(*metadata) || GetIdentity(*metadata) != GetIdentity(directory.metadata)) {
     return Fail(Status::kRetry);
@@ -51,30 +55,31 @@ OwnedDescriptor BorrowRoot(const Tree& tree, const Directory& directory) {
 struct DirectoryDescriptors::PathSegment {
   // Runs inside a Storage job. A lookup always reaches the storage, and returns the identity.
   void Verify(FileSystem& file_system, const ShareRoot& root) {
-    const auto is_directory = [&](const SystemResult<FileMetadata>& entry) {
-      return entry && IsDirectory(*entry) && root.HasDevice(entry->device);
-    };
     Descriptor parent = *base;
-    for (const std::string_view path : std::span(paths).first(paths.size() - 1)) {
-      const auto child =
-          file_system.OpenFile(parent, std::string(GetLastName(path)), OpenMode::kPath);
-      if (!child) return;
-      const auto metadata = file_system.GetMetadata(*child, Coherence::kSkipped);
-      opened.emplace_back(parent = *child, metadata.map(GetIdentity).value_or(FileIdentity()));
-      if (!is_directory(metadata)) return;
+    SystemResult<FileMetadata> entry;
+    for (const std::string_view path : paths) {
+      const std::string name(GetLastName(path));
+      if (is_last_open && path == paths.back()) {
+        entry = file_system.GetMetadataAt(parent, name, Coherence::kSkipped);
+      } else {
+        const auto child = file_system.OpenFile(parent, name, OpenMode::kPath);
+        if (!child) return;
+        entry = file_system.GetMetadata(*child, Coherence::kSkipped);
+        opened.emplace_back(parent = *child, entry.value_or(FileMetadata()));
+      }
+      if (!entry || !IsDirectory(*entry) || !root.HasDevice(entry->device)) return;
     }
-    const auto last = file_system.GetMetadataAt(parent, std::string(GetLastName(paths.back())),
-                                                Coherence::kSkipped);
     // The answer to a lookup can lack the birth time.
-    is_verified = is_directory(last) && last->inode == expected.inode &&
-                  (last->birth_time == expected.birth_time || last->birth_time == WallTime() ||
+    is_verified = entry->inode == expected.inode &&
+                  (entry->birth_time == expected.birth_time || entry->birth_time == WallTime() ||
                    expected.birth_time == WallTime());
   }
 
   OwnedDescriptor base;
   std::vector<std::string_view> paths;  // Of the directories below `base`, in order.
   FileIdentity expected;                // Of the last of them.
-  std::vector<std::pair<Descriptor, FileIdentity>> opened;  // The others.
+  bool is_last_open = false;            // The others are not.
+  std::vector<std::pair<Descriptor, FileMetadata>> opened;  // Those that were not open.
   bool is_verified = false;
 };
 
@@ -101,6 +106,13 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::AcquireDescriptor(const Tree
   opening_paths_.erase(directory.path);
   open_completion_.NotifyAll();
   co_return descriptor;
+}
+
+bool DirectoryDescriptors::HasDescriptor(const Tree& tree, const Directory& directory) {
+  if (directory.path == tree.root->path) return true;
+  const Entry* entry = FindEntry(tree, directory.path);
+  return entry != nullptr && entry->identity == GetIdentity(directory.metadata) &&
+         !MayHaveBeenRecreated(tree, directory, entry->change_time);
 }
 
 // Discards `entry` if its directory has been removed. The storage can report that with any error.
@@ -152,6 +164,9 @@ Task<Status> DirectoryDescriptors::VerifyAllNames(const Tree& tree, const Direct
   std::vector<PathSegment> segments = SplitPath(tree, directory.path);
   // The directory's own descriptor can be that of an earlier one with its path.
   segments.back().expected = GetIdentity(directory.metadata);
+  // AcquireDescriptor then waits for this job, instead of repeating its lookups one at a time.
+  const bool opens_directory =
+      !segments.back().is_last_open && opening_paths_.insert(directory.path).second;
   co_await storage_.Run(MakePathJobKey(directory.file_system_id, directory.path), JobLength::kShort,
                         [&](FileSystem& file_system) {
                           file_system.RunConcurrently(segments.size(),
@@ -163,14 +178,18 @@ Task<Status> DirectoryDescriptors::VerifyAllNames(const Tree& tree, const Direct
   const bool is_verified = std::ranges::all_of(segments, &PathSegment::is_verified);
   for (PathSegment& segment : segments) {
     for (std::size_t index = 0; index < segment.opened.size(); ++index) {
-      const auto [descriptor, identity] = segment.opened[index];
+      const auto& [descriptor, metadata] = segment.opened[index];
       if (is_verified) {
-        AddEntry(tree, std::string(segment.paths[index]), descriptor, identity, device);
+        AddEntry(tree, std::string(segment.paths[index]), descriptor, metadata, device);
       } else {
         closer_.CloseLater(descriptor);
       }
     }
     if (!is_verified) DiscardDescriptor(std::string(segment.paths.back()));
+  }
+  if (opens_directory) {
+    opening_paths_.erase(directory.path);
+    open_completion_.NotifyAll();
   }
   // A failure can also come from a descriptor that the cluster's renames have outdated.
   co_return is_verified ? Status::kSuccess : co_await WalkPath(tree, directory);
@@ -186,6 +205,7 @@ std::vector<DirectoryDescriptors::PathSegment> DirectoryDescriptors::SplitPath(
     segments.back().paths.push_back(std::string_view(path).substr(0, end));
     if (Entry* entry = FindEntry(tree, path.substr(0, end))) {
       segments.back().expected = entry->identity;
+      segments.back().is_last_open = true;
       base = MarkUsed(*entry);
     }
   }
@@ -196,8 +216,9 @@ Task<Status> DirectoryDescriptors::WalkPath(const Tree& tree, const Directory& d
   const OwnedDescriptor root = BorrowRoot(tree, directory);
   co_return co_await storage_.Run(MakePathJobKey(directory.file_system_id, directory.path),
                                   JobLength::kShort, [&](FileSystem& file_system) {
-                                    const auto opened = OpenAndCompare(file_system, directory, root,
-                                                                       tree.root->path.size());
+                                    const auto opened =
+                                        OpenAndCompare(file_system, *tree.root, directory, root,
+                                                       tree.root->path.size());
                                     return opened ? Status::kSuccess : opened.error();
                                   });
 }
@@ -223,24 +244,21 @@ Task<Result<OwnedDescriptor>> DirectoryDescriptors::OpenAndCache(const Tree& tre
   const auto opened = co_await storage_.Run(
       MakePathJobKey(directory.file_system_id, directory.path), JobLength::kShort,
       [&](FileSystem& file_system) {
-        return OpenAndCompare(file_system, directory, base, base_path_size)
+        return OpenAndCompare(file_system, *tree.root, directory, base, base_path_size)
             .map([](ScopedDescriptor descriptor) { return descriptor.Release(); });
       });
   if (!opened) co_return Fail(opened.error());
-  OwnedDescriptor descriptor =
-      AddEntry(tree, directory.path, *opened, GetIdentity(directory.metadata), device);
-  if (Entry* entry = FindEntry(tree, directory.path))
-    entry->change_time = directory.metadata.change_time;
-  co_return descriptor;
+  co_return AddEntry(tree, directory.path, *opened, directory.metadata, device);
 }
 
 OwnedDescriptor DirectoryDescriptors::AddEntry(const Tree& tree, const std::string& path,
-                                               Descriptor descriptor, FileIdentity identity,
+                                               Descriptor descriptor, const FileMetadata& metadata,
                                                std::uint64_t device) {
   auto& [key, entry] = *entries_.try_emplace(path).first;
   entry.path = &key;
   entry.descriptor = std::make_shared<OwnedDescriptor>(closer_, descriptor);
-  entry.identity = identity;
+  entry.identity = GetIdentity(metadata);
+  entry.change_time = metadata.change_time;
   entry.device = device;
   entry.root = tree.root;
   OwnedDescriptor alias = MarkUsed(entry);

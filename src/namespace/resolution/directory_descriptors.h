@@ -33,8 +33,12 @@ class DirectoryDescriptors {
   // Fails with kRetry if the directory no longer has its path.
   Task<Result<OwnedDescriptor>> AcquireDescriptor(const Tree& tree, const Directory& directory);
 
-  // Returns kRetry in that case too, whatever is cached. On network storage it looks up all names
-  // of the path at once, each in the open directory above it, and concurrent calls share that.
+  // Returns true if AcquireDescriptor would make no call.
+  bool HasDescriptor(const Tree& tree, const Directory& directory);
+
+  // Returns kRetry if the directory no longer has its path, whatever is cached. On network storage
+  // it looks up all names of the path at once, each in the open directory above it, and concurrent
+  // calls share that. It keeps the directories open.
   Task<Status> VerifyPath(const Tree& tree, const Directory& directory);
 
   void SetCapacity(std::size_t capacity);
@@ -63,7 +67,7 @@ class DirectoryDescriptors {
   Task<Result<OwnedDescriptor>> OpenAndCache(const Tree& tree, const Directory& directory,
                                              OwnedDescriptor base, std::size_t base_path_size);
   OwnedDescriptor AddEntry(const Tree& tree, const std::string& path, Descriptor descriptor,
-                           FileIdentity identity, std::uint64_t device);
+                           const FileMetadata& metadata, std::uint64_t device);
   void DiscardUnusedDescriptors();
 
   Scheduler& scheduler_;

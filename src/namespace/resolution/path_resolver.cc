@@ -403,6 +403,14 @@ Task<Status> PathResolver::OpenDirectory(const Tree& tree, Directory& directory)
   co_return descriptor.error();
 }
 
+bool PathResolver::NeedsPrefetch(const Tree& tree, const Directory& directory) {
+  return !tree.root->mount.info.is_local && !descriptors_.HasDescriptor(tree, directory);
+}
+
+Task<> PathResolver::PrefetchDirectory(const Tree& tree, Directory directory) {
+  std::ignore = co_await descriptors_.AcquireDescriptor(tree, directory);
+}
+
 Task<Status> PathResolver::VerifyDirectory(const Tree& tree, const Directory& directory) {
   if (tree.options.is_storage_exclusive) co_return Status::kSuccess;
   const Status status = co_await descriptors_.VerifyPath(tree, directory);

@@ -84,6 +84,11 @@ class PathResolver {
   // next lookup then does not find it there.
   Task<Status> OpenDirectory(const Tree& tree, Directory& directory);
 
+  // Returns true if OpenDirectory would make a call that is slow enough to be overlapped.
+  bool NeedsPrefetch(const Tree& tree, const Directory& directory);
+  // Makes that call, and needs no permit. It leaves any error to OpenDirectory.
+  Task<> PrefetchDirectory(const Tree& tree, Directory directory);
+
   // Fails as OpenDirectory does, but compares the path on the storage: a cached descriptor follows
   // a directory that was moved directly, even out of the share. Precedes each change of an entry.
   Task<Status> VerifyDirectory(const Tree& tree, const Directory& directory);

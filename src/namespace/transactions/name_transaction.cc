@@ -41,6 +41,12 @@ Task<Status> NameTransaction::Acquire() {
   steps.push_back(VerifyDirectory(GetMainDirectory()));
   if (entries_.source != nullptr && entries_.target != nullptr)
     steps.push_back(StoreDirectoryStatus().WithInterruption(interruption));
+  const auto prefetch_directory = [this]() -> Task<Status> {
+    co_await services_.resolver.PrefetchDirectory(tree_, GetMainDirectory().CopyAddress());
+    co_return Status::kSuccess;
+  };
+  if (services_.resolver.NeedsPrefetch(tree_, GetMainDirectory()))
+    steps.push_back(prefetch_directory());
   for (const Status status : co_await RunConcurrently(services_.scheduler, std::move(steps))) {
     if (status != Status::kSuccess) co_return status;
   }

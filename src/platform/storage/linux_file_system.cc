@@ -511,8 +511,13 @@ class LinuxFileSystem final : public FileSystem {
     // Concurrent jobs share `directory`, so the listing needs a read position of its own.
     const int listing = openat(ToInteger(directory), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (listing < 0) return FailWithErrno();
+    const ScopedDescriptor closer(*this, Descriptor{listing});
+    // ceph-fuse asks the metadata server for "." and "..", which have the offsets 0 and 1, even if
+    // it has cached the whole directory.
+    if (GetMountType(directory) == kCephFuseType && lseek(listing, 2, SEEK_SET) < 0)
+      return FailWithErrno();
     alignas(dirent64) std::array<char, std::size_t{96} << 10> buffer;
-    return ReadDirectoryEntries(ToInteger(*ScopedDescriptor(*this, Descriptor{listing})), buffer);
+    return ReadDirectoryEntries(listing, buffer);
   }
 
   SystemResult<bool> IsDirectoryEmpty(Descriptor directory) override {

@@ -182,6 +182,10 @@ void AddFailureOptions(CLI::App& command, CommandLine& result) {
       "--failed-node",
       [&result](std::uint32_t id) { std::get<FailureCommand>(result.command).failed_node_id = id; },
       "ID of the node that fails [the recovery master]");
+  command.add_flag_callback(
+      "--public-addresses",
+      [&result] { std::get<FailureCommand>(result.command).uses_public_addresses = true; },
+      "SMB clients use the nodes' public addresses, and reconnect to the same one");
 }
 
 bool IsWorkload(const Command& command, WorkloadFactory factory) {

@@ -26,6 +26,7 @@ struct HoldCommand {
 struct FailureCommand {
   std::optional<std::uint32_t> failed_node_id;  // By default the recovery master.
   int signal_number = SIGKILL;                  // Zero leaves the fault to someone else.
+  bool uses_public_addresses = false;           // See SmbAccess::has_public_addresses.
 };
 
 struct StormCommand {

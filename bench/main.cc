@@ -111,6 +111,15 @@ Target PrepareTarget(const CommandLine& command_line,
     target.smb = PrepareSmbAccess(*configuration, user_count + (has_neighbor ? 1 : 0), hosts);
     if (std::holds_alternative<RestartCommand>(command_line.command))
       target.smb->servers = FindPublicServers(*configuration);
+    if (const auto* failure = std::get_if<FailureCommand>(&command_line.command);
+        failure != nullptr && failure->uses_public_addresses) {
+      target.smb->servers = FindPublicServers(*configuration);
+      target.smb->has_public_addresses = true;
+      if (target.smb->servers.size() != configuration->node_addresses.size()) {
+        ExitWithError(fmt::format("the cluster has {} public addresses; expected one per node",
+                                  target.smb->servers.size()));
+      }
+    }
     if (has_neighbor) {
       target.smb->separate_user = target.smb->users.back();
       target.smb->users.pop_back();

@@ -30,13 +30,16 @@ Task<std::unique_ptr<ProtocolSession>> ConnectClient(platform::EventLoop& loop,
     co_return MakeNativeSession(
         co_await ConnectSession(loop, target.configuration.value(), client_id));
   }
-  const auto& [servers, users, separate_user, password, open_options] = *target.smb;
+  const auto& [all_servers, users, separate_user, password, open_options, has_public_addresses] =
+      *target.smb;
+  std::span servers(all_servers);
+  if (has_public_addresses) servers = servers.subspan(client_id % servers.size(), 1);
   // The sum spreads each user's clients over the servers even if the counts have a common factor.
   const std::string& user = options.has_separate_user
                                 ? separate_user
                                 : users[(client_id + client_id / users.size()) % users.size()];
-  const auto create_channel = [&loop, endpoints = std::span(servers)](std::size_t index) {
-    return std::make_shared<SmbChannel>(loop, endpoints[index]);
+  const auto create_channel = [&loop, servers](std::size_t index) {
+    return std::make_shared<SmbChannel>(loop, servers[index]);
   };
   auto connector = std::make_unique<SmbConnector>(loop, servers.size(), create_channel, client_id,
                                                   SmbCredentials{user, password});

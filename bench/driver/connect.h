@@ -19,6 +19,8 @@ struct SmbAccess {
   std::string separate_user;  // See Workload::HasOwnUser.
   std::string password;       // Of every user.
   SmbOpenOptions open_options;
+  // `servers` move to other nodes, so a client reconnects to the one that it has lost.
+  bool has_public_addresses = false;
 };
 
 // The cluster under load.

@@ -108,6 +108,12 @@ bool IsDurableReconnection(const RequestFrame& frame, const Request& request) {
          contexts.durability.reconnect_v2;
 }
 
+bool IsSingleReconnection(const RequestFrame& frame) {
+  const Request& request = frame.requests.front();
+  return frame.requests.size() == 1 && request.header.GetCommand() == Command::kCreate &&
+         IsDurableReconnection(frame, request);
+}
+
 bool IsUrgent(const RequestFrame& frame, const Request& request) {
   const Command command = request.header.GetCommand();
   if (command == Command::kCreate) return IsDurableReconnection(frame, request);
@@ -228,7 +234,7 @@ class Compound final : public FrameGate::StartedFrame {
     sessions::RequestWindow::Request entry(
         connection_.GetRequestWindow(),
         is_admitted ? cost : sessions::RequestCost{frame_.bytes.size()}, [this] { HandleSlow(); });
-    sessions::RequestSlot slot(connection_.FindUserQueue(frame_));
+    sessions::RequestSlot slot(connection_.FindUserQueue(frame_), IsSingleReconnection(frame_));
     connection_.UpdateFlowControl();
     connection_.GetFrameGate().AddStartedFrame(*this);
     for (std::size_t index = index_; index < frame_.requests.size(); ++index) {
@@ -456,7 +462,9 @@ class Compound final : public FrameGate::StartedFrame {
 }  // namespace
 
 sessions::RequestLoad EstimateLoad(const RequestFrame& frame) {
+  if (IsSingleReconnection(frame)) return {.is_urgent = true, .is_reconnection = true};
   sessions::RequestLoad load{.is_urgent = true};
+  load.can_be_deferred = frame.requests.front().header.GetCommand() != Command::kTreeConnect;
   for (const Request& request : frame.requests) {
     const Command command = request.header.GetCommand();
     load.is_urgent = load.is_urgent && IsUrgent(frame, request);

@@ -21,11 +21,24 @@ Duration GetServiceTime(RequestLoad load, const UserLimit& limit) {
                   GetServiceTime(load.transfer_byte_count, limit.bytes_per_second));
 }
 
+std::size_t GetCost(RequestLoad load) {
+  if (load.is_reconnection) return RequestScheduler::kReconnectionCost;
+  return (load.has_listing ? RequestScheduler::kListingCost : 1) +
+         load.transfer_byte_count / RequestScheduler::kBytesPerCost;
+}
+
 }  // namespace
+
+RequestGate::RequestGate(RequestScheduler& scheduler, const std::string& client_address)
+    : scheduler_(scheduler),
+      client_address_(client_address),
+      creation_time_(scheduler.environment_.scheduler.GetTime()) {}
 
 bool RequestGate::TryStart(const UserQueuePointer& user, RequestLoad load) {
   const Time now = scheduler_.environment_.scheduler.GetTime();
-  if (!scheduler_.CanStart(user.get(), load, now)) return false;
+  if (scheduler_.MustDefer(*this, user.get(), load, now) ||
+      !scheduler_.CanStart(user.get(), load, now))
+    return false;
   scheduler_.ChargeFrame(*this, user.get(), load, now, now);
   return true;
 }
@@ -35,12 +48,14 @@ void RequestGate::Hold(UserQueuePointer user, RequestLoad load, Callback start) 
   load_ = load;
   hold_time_ = scheduler_.environment_.scheduler.GetTime();
   start_ = std::move(start);
+  scheduler_.environment_.counters.Increment("sessions.held_requests");
   scheduler_.EnqueueGate(*this);
 }
 
 RequestLoad RequestGate::ExemptFromRateLimit(const UserQueuePointer& user, RequestLoad load) {
   constexpr int kDivisor = RequestScheduler::kExemptionDivisor;
   const Time now = scheduler_.environment_.scheduler.GetTime();
+  load.can_be_deferred = false;
   if (!user || load.is_urgent || scheduler_.GetRateDelay(*user, now) <= 0s ||
       user->exemption_time_ >= now + kDivisor * RequestScheduler::kMaxExemption) {
     return load;
@@ -54,10 +69,9 @@ RequestLoad RequestGate::ExemptFromRateLimit(const UserQueuePointer& user, Reque
 void RequestGate::ExemptHeldFrame() {
   if (!IsHolding() || load_.is_urgent) return;
   load_ = ExemptFromRateLimit(user_, load_);
-  if (!load_.is_urgent) return;
+  if (!load_.is_urgent && !is_deferred_) return;
   unlink();
-  scheduler_.urgent_gates_.push_back(*this);
-  scheduler_.ScheduleTurn();
+  scheduler_.EnqueueGate(*this);
 }
 
 Callback RequestGate::TakeHeldFrame() {
@@ -66,8 +80,9 @@ Callback RequestGate::TakeHeldFrame() {
   return std::exchange(start_, nullptr);
 }
 
-RequestSlot::RequestSlot(UserQueuePointer user) : user_(std::move(user)) {
+RequestSlot::RequestSlot(UserQueuePointer user, bool is_reconnection) : user_(std::move(user)) {
   if (!user_) return;
+  if (is_reconnection) user_ = user_->scheduler_.reconnections_;
   ++user_->slot_count_;
   stall_count_ = user_->stall_count_;
 }
@@ -95,7 +110,9 @@ Duration RequestScheduler::GetBacklogAge() const {
     if (!gates.empty()) oldest_time = std::min(oldest_time, gates.front().hold_time_);
   };
   visit_gates(urgent_gates_);
+  visit_gates(reconnections_->gates_);
   visit_gates(logon_gates_);
+  visit_gates(deferred_gates_);
   for (const UserQueue& user : ready_users_) {
     if (user.next_start_time_ == Time::min()) visit_gates(user.gates_);
   }
@@ -115,9 +132,19 @@ Task<> RequestScheduler::AwaitLogonTurn() {
 // unused passes none that could have started.
 bool RequestScheduler::CanStart(UserQueue* user, RequestLoad load, Time now) {
   if (user == nullptr) return turn_cost_ < kTurnCost;
+  if (load.is_reconnection) {
+    return turn_cost_ < kTurnCost && reconnections_->gates_.empty() && HasFreeReconnectionSlot(now);
+  }
   if (load.is_urgent) return HasTurnQuota(*user, kUrgentTurnCost, now);
   return turn_cost_ < kTurnCost && user->gates_.empty() && GetRateDelay(*user, now) <= 0s &&
          HasTurnQuota(*user, kUserTurnCost, now) && HasFreeSlot(*user, now);
+}
+
+bool RequestScheduler::MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load,
+                                 Time now) const {
+  return now < gate.creation_time_ + kNewConnectionDuration && user != nullptr && !load.is_urgent &&
+         load.can_be_deferred &&
+         !(logon_gates_.empty() && reconnections_->gates_.empty() && deferred_gates_.empty());
 }
 
 bool RequestScheduler::AreOthersActive(const UserQueue& user, Time now) const {
@@ -140,6 +167,22 @@ bool RequestScheduler::HasFreeSlot(const UserQueue& user, Time now) const {
   return user.slot_count_ < count || !AreOthersActive(user, now);
 }
 
+bool RequestScheduler::HasFreeReconnectionSlot(Time now) const {
+  return reconnections_->slot_count_ < kReconnectionSlotCount ||
+         !AreOthersActive(*reconnections_, now);
+}
+
+void RequestScheduler::AwaitSlot(UserQueue& user, Duration stall_timeout) {
+  user.has_progress_ = false;
+  user.timer_.Start(stall_timeout, [this, &user] {
+    if (!user.has_progress_) {
+      ++user.stall_count_;
+      user.slot_count_ = 0;
+    }
+    MarkReady(user);
+  });
+}
+
 Duration RequestScheduler::GetRateDelay(UserQueue& user, Time now) {
   if (std::exchange(user.limit_version_, limit_version_) != limit_version_) {
     const UserLimit limit = find_limit_(user.user_);
@@ -150,8 +193,7 @@ Duration RequestScheduler::GetRateDelay(UserQueue& user, Time now) {
 
 void RequestScheduler::ChargeFrame(const RequestGate& gate, UserQueue* user, RequestLoad load,
                                    Time arrival_time, Time now) {
-  const std::size_t cost =
-      (load.has_listing ? kListingCost : 1) + load.transfer_byte_count / kBytesPerCost;
+  const std::size_t cost = GetCost(load);
   turn_cost_ += cost;
   // At a low load a turn spans many iterations, which saves a timer in each.
   if (turn_cost_ >= kTurnCost / 2) ScheduleTurn();
@@ -173,18 +215,26 @@ void RequestScheduler::ChargeFrame(const RequestGate& gate, UserQueue* user, Req
 }
 
 void RequestScheduler::EnqueueGate(RequestGate& gate) {
-  environment_.counters.Increment("sessions.held_requests");
-  if (!gate.user_ || gate.load_.is_urgent) {
+  gate.is_deferred_ = MustDefer(gate, gate.user_.get(), gate.load_, gate.hold_time_);
+  if (!gate.user_ || (gate.load_.is_urgent && !gate.load_.is_reconnection)) {
     (gate.user_ ? urgent_gates_ : logon_gates_).push_back(gate);
     return ScheduleTurn();
   }
-  gate.user_->gates_.push_back(gate);
-  if (!gate.user_->timer_.IsPending()) MarkReady(*gate.user_);
+  if (gate.is_deferred_) {
+    deferred_gates_.push_back(gate);
+    return ScheduleTurn();
+  }
+  EnqueueForUser(gate, gate.load_.is_reconnection ? *reconnections_ : *gate.user_);
+}
+
+void RequestScheduler::EnqueueForUser(RequestGate& gate, UserQueue& user) {
+  user.gates_.push_back(gate);
+  if (!user.timer_.IsPending()) MarkReady(user);
 }
 
 void RequestScheduler::MarkReady(UserQueue& user) {
   user.timer_.Cancel();
-  if (!user.is_linked()) ready_users_.push_back(user);
+  if (!user.is_linked() && &user != reconnections_.get()) ready_users_.push_back(user);
   ScheduleTurn();
 }
 
@@ -197,15 +247,46 @@ void RequestScheduler::RunTurn() {
   ++turn_;
   turn_cost_ = 0;
   StartFrames(urgent_gates_, kUrgentTurnCost, now);
+  StartReconnections(turn_cost_ + kMinReconnectionTurnCost, now);
   StartFrames(logon_gates_, turn_cost_ + kMinLogonTurnCost, now);
+  ReleaseDeferredFrames(kMinDeferredTurnCost, now);
   StartUserFrames(now);
+  StartReconnections(kTurnCost, now);
   StartFrames(logon_gates_, kTurnCost, now);
-  if (!urgent_gates_.empty() || !ready_users_.empty() || !logon_gates_.empty()) ScheduleTurn();
+  ReleaseDeferredFrames(kTurnCost - std::min(turn_cost_, kTurnCost), now);
+  const bool has_ready_reconnection =
+      !reconnections_->gates_.empty() && !reconnections_->timer_.IsPending();
+  if (!urgent_gates_.empty() || has_ready_reconnection || !ready_users_.empty() ||
+      !logon_gates_.empty() || !deferred_gates_.empty()) {
+    ScheduleTurn();
+  }
 }
 
 void RequestScheduler::StartFrames(SchedulerList<RequestGate>& gates, std::size_t end_cost,
                                    Time now) {
   while (!gates.empty() && turn_cost_ < end_cost) StartFrame(gates.front(), now);
+}
+
+void RequestScheduler::StartReconnections(std::size_t end_cost, Time now) {
+  UserQueue& queue = *reconnections_;
+  while (!queue.gates_.empty() && !queue.timer_.IsPending() && turn_cost_ < end_cost) {
+    HasFreeReconnectionSlot(now) ? StartFrame(queue.gates_.front(), now)
+                                 : AwaitSlot(queue, kReconnectionStallTimeout);
+  }
+}
+
+void RequestScheduler::ReleaseDeferredFrames(std::size_t max_cost, Time now) {
+  for (std::size_t cost = 0; cost < max_cost && !deferred_gates_.empty();) {
+    RequestGate& gate = deferred_gates_.front();
+    cost += GetCost(gate.load_);
+    if (CanStart(gate.user_.get(), gate.load_, now)) {
+      StartFrame(gate, now);
+    } else {
+      gate.unlink();
+      gate.is_deferred_ = false;
+      EnqueueForUser(gate, *gate.user_);
+    }
+  }
 }
 
 void RequestScheduler::StartUserFrames(Time now) {
@@ -217,14 +298,7 @@ void RequestScheduler::StartUserFrames(Time now) {
     if (const Duration delay = GetRateDelay(user, now); delay > 0s) {
       user.timer_.Start(std::min(delay, kLimitCheckInterval), [this, &user] { MarkReady(user); });
     } else if (!HasFreeSlot(user, now)) {
-      user.has_progress_ = false;
-      user.timer_.Start(kStallTimeout, [this, &user] {
-        if (!user.has_progress_) {
-          ++user.stall_count_;
-          user.slot_count_ = 0;
-        }
-        MarkReady(user);
-      });
+      AwaitSlot(user, kStallTimeout);
     } else if (!HasTurnQuota(user, kUserTurnCost, now)) {
       served_users.push_back(user);
     } else {

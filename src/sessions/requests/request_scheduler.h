@@ -19,6 +19,9 @@ namespace godwit::sessions {
 struct RequestLoad {
   // It releases or reclaims something, tests the connection, or is an administrator's.
   bool is_urgent = false;
+  bool is_reconnection = false;  // Of one durable handle. Implies `is_urgent`.
+  // False for a tree connect, which precedes the reconnections, and if a lease break waits.
+  bool can_be_deferred = true;
   bool has_listing = false;
   std::size_t transfer_byte_count = 0;  // Of the file data that it reads or writes.
 };
@@ -55,8 +58,7 @@ using SchedulerList = boost::intrusive::list<Item, boost::intrusive::constant_ti
 class RequestGate : public SchedulerHook {
  public:
   // `client_address` outlives the gate.
-  RequestGate(RequestScheduler& scheduler, const std::string& client_address)
-      : scheduler_(scheduler), client_address_(client_address) {}
+  RequestGate(RequestScheduler& scheduler, const std::string& client_address);
 
   // Returns true if the caller must start the frame now, and otherwise it must call Hold. `user` is
   // null for a frame that belongs to no session. Requires: !IsHolding().
@@ -65,7 +67,8 @@ class RequestGate : public SchedulerHook {
   void Hold(UserQueuePointer user, RequestLoad load, Callback start);
   bool IsHolding() const { return is_linked(); }
   // For a frame behind which the acknowledgement of a lease break can be queued, and thus another
-  // user's request. Returns `load`, as urgent if `user` has a rate limit and exemptions left.
+  // user's request. Returns `load`, which is not deferred, and is urgent if `user` has a rate limit
+  // and exemptions left.
   RequestLoad ExemptFromRateLimit(const UserQueuePointer& user, RequestLoad load);
   // Does the same for the held frame, if any.
   void ExemptHeldFrame();
@@ -77,17 +80,20 @@ class RequestGate : public SchedulerHook {
 
   RequestScheduler& scheduler_;
   const std::string& client_address_;
+  const Time creation_time_;
   UserQueuePointer user_;
   RequestLoad load_;
+  bool is_deferred_ = false;  // Of the held frame.
   Time hold_time_;
   Callback start_;
 };
 
-// Counts a request as one of its user's concurrent ones, until Release or its destruction.
+// Counts a request as one of its user's concurrent ones, or as one of its node's reconnections,
+// until Release or its destruction.
 class RequestSlot {
  public:
   // `user` may be null.
-  explicit RequestSlot(UserQueuePointer user);
+  explicit RequestSlot(UserQueuePointer user, bool is_reconnection = false);
   RequestSlot(const RequestSlot&) = delete;
   RequestSlot& operator=(const RequestSlot&) = delete;
   ~RequestSlot() { Release(); }
@@ -140,18 +146,24 @@ class UserQueue : public SchedulerHook {
 //
 // A *turn* starts a bounded amount of work, and ends with an iteration of the event loop, in which
 // the peers and the requests in progress are served. Frames beyond that bound wait: the urgent ones
-// pass, the users take turns, and logons get the rest. While other users are active, one user also
-// has a small part of each turn, and few requests in progress. Without a backlog, every frame
-// starts at once.
+// pass, the users take turns, and reconnections and logons get a fixed part and the rest. While
+// other users are active, one user also has a small part of each turn, and few requests in
+// progress. The reconnections of all users are limited likewise, because a failed node's clients
+// arrive together. While those or logons wait, the other frames of new connections are *deferred*:
+// they must delay neither the rest of the arrivals nor the node's earlier clients. Without a
+// backlog, every frame starts at once.
 class RequestScheduler {
  public:
   using LimitFinder = Function<UserLimit(const identity::User& user)>;
 
-  // A frame costs 1, or kListingCost, and 1 more for each kBytesPerCost that it transfers.
+  // A frame costs 1, or one of these two, and 1 more for each kBytesPerCost that it transfers.
   static constexpr std::size_t kListingCost = 4;
+  static constexpr std::size_t kReconnectionCost = 2;
   static constexpr std::size_t kBytesPerCost = std::size_t{64} << 10;
   static constexpr std::size_t kTurnCost = 64;
   static constexpr std::size_t kMinLogonTurnCost = 8;
+  static constexpr std::size_t kMinReconnectionTurnCost = 8;
+  static constexpr std::size_t kMinDeferredTurnCost = 4;
   static constexpr std::size_t kUserTurnCost = 4;
   static constexpr std::size_t kUrgentTurnCost = 16;
   // The default of UserLimit::concurrent_request_count, and what a user's sessions add to it.
@@ -160,6 +172,10 @@ class RequestScheduler {
   // If none of a user's requests ends for this long, they wait for something else than capacity,
   // and stop counting.
   static constexpr Duration kStallTimeout = 10ms;
+  // The same two for the reconnections, each of which takes several round trips.
+  static constexpr std::size_t kReconnectionSlotCount = 256;
+  static constexpr Duration kReconnectionStallTimeout = 200ms;
+  static constexpr Duration kNewConnectionDuration = 5s;
   // A user is active for this long after a frame that is not urgent.
   static constexpr Duration kActivityDuration = 1s;
   // A user with a rate limit can save up this much unused time.
@@ -188,18 +204,26 @@ class RequestScheduler {
   friend class UserQueue;
 
   bool CanStart(UserQueue* user, RequestLoad load, Time now);
+  bool MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load, Time now) const;
   bool AreOthersActive(const UserQueue& user, Time now) const;
   std::size_t& GetTurnCost(UserQueue& user) const;
   bool HasTurnQuota(UserQueue& user, std::size_t quota, Time now) const;
   bool HasFreeSlot(const UserQueue& user, Time now) const;
+  bool HasFreeReconnectionSlot(Time now) const;
+  // Marks `user` as ready when a slot is free, or after `stall_timeout` without progress.
+  void AwaitSlot(UserQueue& user, Duration stall_timeout);
   Duration GetRateDelay(UserQueue& user, Time now);
   void ChargeFrame(const RequestGate& gate, UserQueue* user, RequestLoad load, Time arrival_time,
                    Time now);
   void EnqueueGate(RequestGate& gate);
+  void EnqueueForUser(RequestGate& gate, UserQueue& user);
   void MarkReady(UserQueue& user);
   void ScheduleTurn();
   void RunTurn();
   void StartFrames(SchedulerList<RequestGate>& gates, std::size_t end_cost, Time now);
+  void StartReconnections(std::size_t end_cost, Time now);
+  // Starts the frames, or passes them to their users' queues.
+  void ReleaseDeferredFrames(std::size_t max_cost, Time now);
   void StartUserFrames(Time now);
   void StartFrame(RequestGate& gate, Time now);
 
@@ -210,6 +234,9 @@ class RequestScheduler {
   SchedulerList<RequestGate> urgent_gates_;
   SchedulerList<UserQueue> ready_users_;
   SchedulerList<RequestGate> logon_gates_;
+  SchedulerList<RequestGate> deferred_gates_;
+  // Has the reconnections' gates and slots. It is never in `ready_users_`.
+  const UserQueuePointer reconnections_ = std::make_shared<UserQueue>(*this, identity::User());
 
   const UserQueue* last_user_ = nullptr;  // Only compared.
   Time last_user_time_ = Time::min();

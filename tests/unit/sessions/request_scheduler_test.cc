@@ -15,6 +15,7 @@ using testing::ElementsAre;
 
 constexpr RequestLoad kOrdinary{};
 constexpr RequestLoad kUrgent{.is_urgent = true};
+constexpr RequestLoad kReconnection{.is_urgent = true, .is_reconnection = true};
 constexpr RequestLoad kTransfer{.transfer_byte_count = std::size_t{1} << 20};
 
 class RequestSchedulerTest : public testing::Test {
@@ -34,21 +35,21 @@ class RequestSchedulerTest : public testing::Test {
         const RequestLoad load = frames.front();
         frames.pop_front();
         if (gate.TryStart(user, load)) {
-          StartFrame();
+          StartFrame(load);
           continue;
         }
-        gate.Hold(user, load, [this] {
-          StartFrame();
+        gate.Hold(user, load, [this, load] {
+          StartFrame(load);
           test.environment.scheduler.Post([this] { ReadFrames(); });
         });
       }
     }
 
-    void StartFrame() {
+    void StartFrame(RequestLoad load) {
       ++start_count;
       test.start_order += label;
       if (service_time == 0s) return;
-      slots.emplace_back(user);
+      slots.emplace_back(user, load.is_reconnection);
       max_slot_count = std::max(max_slot_count, slots.size());
       test.simulation.Schedule(service_time, [this] { slots.pop_front(); });
     }
@@ -131,6 +132,74 @@ TEST_F(RequestSchedulerTest, LogonsGetAFixedPartOfAFullTurnAndAllOfAnEmptyOne) {
   simulation.RunFor(1s);
   const std::string full_turn = std::string(8, 'l') + std::string(56, 'a');
   EXPECT_EQ(start_order, full_turn + full_turn + std::string(64, 'l'));
+}
+
+TEST_F(RequestSchedulerTest, ReconnectionsGetTheFirstPartOfAFullTurnAndAllOfAnEmptyOne) {
+  AddBacklog(alice, 112, 'a');
+  for (int index = 0; index < 40; ++index)
+    Connect(AddUser(std::to_string(index)), 'r').SendFrames(1, kReconnection);
+  simulation.RunFor(1s);
+  const std::string full_turn = std::string(4, 'r') + std::string(56, 'a');
+  EXPECT_EQ(start_order, full_turn + full_turn + std::string(32, 'r'));
+}
+
+TEST_F(RequestSchedulerTest, NewConnectionsFollowTheLogonsAndTheEarlierClients) {
+  Connection& earlier_client = Connect(alice, 'e');
+  simulation.RunFor(RequestScheduler::kNewConnectionDuration);
+  AddBacklog(nullptr, 117, 'l');
+  for (int index = 0; index < 20; ++index) Connect(alice, 'n').SendFrames(1);
+  earlier_client.SendFrames(1);
+  Connect(alice, 't').SendFrames(1, {.can_be_deferred = false});
+  simulation.RunFor(1s);
+  EXPECT_THAT(start_order, testing::MatchesRegex("l{8}etn{4}l{58}n{4}l{51}n{12}"));
+}
+
+TEST_F(RequestSchedulerTest, AwaitedBreakEndsTheDeferralOfItsConnection) {
+  AddBacklog(nullptr, 1000, 'l');
+  for (int index = 0; index < 100; ++index) Connect(alice, 'n').SendFrames(1);
+  Connection& lease_holder = Connect(bob, 'b');
+  lease_holder.SendFrames(1);
+  lease_holder.gate.ExemptHeldFrame();
+  simulation.RunFor(1s);
+  EXPECT_LT(start_order.find('b'), RequestScheduler::kTurnCost);
+}
+
+TEST_F(RequestSchedulerTest, DeferredFramesKeepTheirUsersRateLimit) {
+  SetLimit({.requests_per_second = 100});
+  AddBacklog(nullptr, 1000, 'l');
+  for (int index = 0; index < 500; ++index) Connect(alice, 'n').SendFrames(1);
+  simulation.RunFor(1s);
+  EXPECT_NEAR(static_cast<double>(std::ranges::count(start_order, 'n')), 110, 1);
+}
+
+TEST_F(RequestSchedulerTest, ReconnectionsInProgressAreLimitedOnlyBesideAnActiveUser) {
+  const auto measure_concurrency = [this](bool is_other_active) {
+    simulation.RunFor(2s);
+    Connect(bob).SendFrames(1, is_other_active ? kOrdinary : kUrgent);
+    Connection& storm = Connect(alice);
+    storm.service_time = 100ms;
+    storm.SendFrames(1000, kReconnection);
+    simulation.RunFor(900ms);
+    EXPECT_EQ(storm.start_count, 1000);
+    return storm.max_slot_count;
+  };
+  EXPECT_EQ(measure_concurrency(false), 1000);
+  EXPECT_EQ(measure_concurrency(true), RequestScheduler::kReconnectionSlotCount);
+}
+
+TEST_F(RequestSchedulerTest, BlockedReconnectionsDelayNoRequestAndStopCounting) {
+  Connect(bob).SendFrames(1);
+  Connection& blocked = Connect(alice);
+  blocked.service_time = 10s;
+  blocked.SendFrames(RequestScheduler::kReconnectionSlotCount + 1, kReconnection);
+  simulation.RunFor(100ms);
+  EXPECT_EQ(blocked.start_count, RequestScheduler::kReconnectionSlotCount);
+  Connection& other = Connect(alice);
+  other.SendFrames(1);
+  simulation.RunFor(1ms);
+  EXPECT_EQ(other.start_count, 1);
+  simulation.RunFor(RequestScheduler::kReconnectionStallTimeout);
+  EXPECT_EQ(blocked.start_count, RequestScheduler::kReconnectionSlotCount + 1);
 }
 
 TEST_F(RequestSchedulerTest, FloodHasASmallPartOfATurnOnlyBesideAnotherUser) {

@@ -147,7 +147,7 @@ Task<Result<OpenedFile>> DurableOpener::Reconnect(TreeId tree_id, std::string_vi
   DurableService::Message::Locate query;
   query.set_id(ToInteger(request.handle_id));
   query.set_user_sid(session_.user.sid);
-  const auto handle = co_await AcquireHandle(tree_id, std::move(query));
+  const auto handle = co_await AcquireHandle(tree_id, std::move(query), std::string(path));
   if (!handle) {
     co_await lease_.WaitUntilValid();
     co_return Fail(handle.error() == kHandleAttached ? Status::kObjectNameNotFound
@@ -205,10 +205,10 @@ bool DurableOpener::MayHaveListing(HandleId handle_id) const {
 }
 
 Task<Result<DurableHandlePointer>> DurableOpener::AcquireHandle(
-    TreeId tree_id, proto::durable::Message_Locate query) {
+    TreeId tree_id, proto::durable::Message_Locate query, std::optional<std::string> path) {
   const auto tree = co_await trees_.Find(tree_id);
   if (!tree) co_return Fail(tree.error());
-  HandleMover::Target target{*tree, trees_.GetShareName(tree_id)};
+  HandleMover::Target target{*tree, trees_.GetShareName(tree_id), std::move(path)};
   co_return co_await durable_service_.GetMover().AcquireHandle(std::move(query), std::move(target));
 }
 

@@ -55,7 +55,8 @@ class DurableOpener {
  private:
   DurableTable& GetDurableTable() const;
   Task<Result<std::shared_ptr<DurableHandle>>> AcquireHandle(TreeId tree_id,
-                                                             proto::durable::Message_Locate query);
+                                                             proto::durable::Message_Locate query,
+                                                             std::optional<std::string> path = {});
   Task<> AwaitBackup(std::shared_ptr<DurableHandle> handle);
   void AddDurableHandle(HandleId handle_id, proto::handover::Durability durability);
   Task<Result<OpenedFile>> ReplayCreate(TreeId tree_id, const files::OpenOptions& options,

@@ -93,6 +93,14 @@ bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
   return FindEntry(key, id) != nullptr;
 }
 
+bool OrphanGuards::HasWriteCaching(const RecordKey& key) const {
+  const Record* const record = data_master_.GetStore().Find(key);
+  return record != nullptr &&
+         std::ranges::any_of(record->table.GetOpens().GetCachingEntries(), [](const auto& entry) {
+           return HasAny(entry.caching, Caching::kWrite);
+         });
+}
+
 std::set<std::uint32_t> OrphanGuards::ListFileSystemIds() const {
   std::set<std::uint32_t> ids;
   for (const auto& [key, entries] : files_) ids.insert(key.file_system_id);

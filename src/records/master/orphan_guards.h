@@ -71,6 +71,8 @@ class OrphanGuards {
   void RemoveGuard(const RecordKey& key, std::uint64_t id);
   // Returns false if this node has neither the guard nor a copy.
   bool MayHaveGuard(const RecordKey& key, std::uint64_t id);
+  // Returns true if the record is on this node, and has an entry with write caching.
+  bool HasWriteCaching(const RecordKey& key) const;
   std::set<std::uint32_t> ListFileSystemIds() const;
 
   // The methods for the LocationMaster.

@@ -172,6 +172,8 @@ std::optional<HandleSet> BackupStore::FindOrphans(const Locate& query) {
   if (orphan == nullptr) return std::nullopt;
   HandleSet set = orphan->set;
   set.set_is_orphaned(true);
+  // A move's destination adds the lease before the source knows of that move.
+  if (guards_.HasWriteCaching(GetFileKey(set))) set.clear_is_sole_copy();
   const std::string& key = set.lease().key();
   const Durability& durability = orphan->set.handles(0).durability();
   for (auto next = orphans_by_lease_.lower_bound({key, HandleId{}});
@@ -184,6 +186,7 @@ std::optional<HandleSet> BackupStore::FindOrphans(const Locate& query) {
         sibling->set.handles(0).durability().user_sid() == durability.user_sid() &&
         sibling->set.handles(0).durability().share() == durability.share()) {
       *set.add_handles() = sibling->set.handles(0);
+      if (!sibling->set.is_sole_copy()) set.clear_is_sole_copy();
     }
   }
   return set;

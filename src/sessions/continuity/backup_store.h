@@ -31,6 +31,8 @@ class BackupStore {
   // See records::OrphanGuards::ChangeHandler.
   void HandleDeadNodes(std::span<const NodeId> dead_nodes);
 
+  // Includes those whose guards have ended, until they expire.
+  bool HasOrphans() const { return !orphans_.empty(); }
   // Returns the orphan, followed by the others of its lease, user and share.
   std::optional<HandleSet> FindOrphans(const Locate& query);
   void RemoveOrphan(HandleId id);

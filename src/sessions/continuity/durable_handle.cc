@@ -147,6 +147,9 @@ void DurableHandle::ExportBackup(files::FileService& files, Time now, HandleSet&
     records::EncodeLease(may_be_broken ? records::RemoveCaching(*lease) : *lease,
                          *backup.mutable_lease());
   }
+  // Both nodes of a move have it in another state.
+  backup.set_is_sole_copy(!is_moving &&
+                          (phase == Phase::kAttached || phase == Phase::kDisconnected));
   HandleState& state = *backup.add_handles();
   ExportState(files, now, state);
   std::vector<locking::RangeLock> locks = answered_locks ? *answered_locks : ListLocks();

@@ -165,6 +165,8 @@ DurableHandlePointer HandleMover::FindHandle(const Message::Locate& query) const
 Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target& target) {
   Message request;
   *request.mutable_locate() = query;
+  if (const auto status = co_await FetchFromMaster(request, target)) co_return *status;
+  environment_.counters.Increment("durable.locate_broadcasts");
   // If an evicted node has a handle that can be restored, the node with the backup says so.
   DurablePoll::Outcome outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
                                                            kLocateTimeout, /*needs_lease=*/true);
@@ -199,6 +201,25 @@ Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target
                                       std::move(*holder->second.mutable_handle_set()), target);
   }
   co_return outcome.silent_members.empty() ? Status::kObjectNameNotFound : Status::kPending;
+}
+
+Task<std::optional<Status>> HandleMover::FetchFromMaster(const Message& request,
+                                                         const Target& target) {
+  // Each node gets a part of a dead node's orphans, so this one has some whenever there are many.
+  if (!target.path || !backups_.HasOrphans()) co_return std::nullopt;
+  const auto file =
+      co_await files_.CheckPathAccess(*target.tree, *target.path, files::AccessMask::kNone);
+  if (!file) co_return std::nullopt;
+  const records::RecordKey key =
+      records::MakeFileKey(target.tree->options.file_system_id, file->inode);
+  const NodeId master = files_.GetLockService().GetOrphanGuards().GetMaster(key);
+  auto response = co_await poll_.AskMember(master, request, /*needs_lease=*/true);
+  if (FindHandle(request.locate())) co_return Status::kSuccess;
+  if (!response || !response->handle_set().is_sole_copy() ||
+      GetFileKey(response->handle_set()) != key) {
+    co_return std::nullopt;
+  }
+  co_return co_await RestoreOrphans(master, std::move(*response->mutable_handle_set()), target);
 }
 
 Task<Status> HandleMover::MoveHandles(NodeId holder, HandleSet set) {
@@ -261,7 +282,14 @@ Task<Status> HandleMover::AdoptOrphans(NodeId holder, const HandleSet& set,
     }
   }
   if (restored.empty()) co_return Status::kObjectNameNotFound;
-  std::ignore = co_await poll_.AskMember(holder, MakeOrphanRemoval(restored), /*needs_lease=*/true);
+  // The holder discards any other orphan once it finds that its guard has ended.
+  const auto is_instance = [](const DurableHandlePointer& handle) {
+    return !handle->durability.application_instance_id().empty();
+  };
+  if (!set.is_sole_copy() || std::ranges::any_of(restored, is_instance)) {
+    std::ignore =
+        co_await poll_.AskMember(holder, MakeOrphanRemoval(restored), /*needs_lease=*/true);
+  }
   for (const DurableHandlePointer& handle : restored) {
     environment_.counters.Increment("durable.restored");
     // The writes of the dead node can still be unsynced.

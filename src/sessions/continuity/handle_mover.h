@@ -22,7 +22,8 @@ namespace godwit::sessions {
 //    can they be used here.
 //
 // The holder of an orphan is the node that had its backup. Step 3 is then omitted, since the
-// record's master lets only one node adopt it (see records::OrphanGuards).
+// record's master lets only one node adopt it (see records::OrphanGuards). Step 1 asks all members,
+// unless that master has an orphan that no live node can have, because it was not in a move.
 class HandleMover {
  public:
   using Message = proto::durable::Message;
@@ -31,6 +32,7 @@ class HandleMover {
   struct Target {
     files::TreePointer tree;
     std::string share;
+    std::optional<std::string> path;  // As the client names the file. It is only a hint.
   };
 
   HandleMover(Environment environment, files::FileService& files,
@@ -81,9 +83,11 @@ class HandleMover {
 
   DurableHandlePointer FindHandle(const Message::Locate& query) const;
 
-  // The new node's steps. The first five return kSuccess if the handle may be here now, and
+  // The new node's steps. The first six return kSuccess if the handle may be here now, and
   // kPending if the attempt must be repeated.
   Task<Status> FetchHandle(const Message::Locate& query, const Target& target);
+  // Returns nullopt unless the master of the file at the target's path has the handle's sole copy.
+  Task<std::optional<Status>> FetchFromMaster(const Message& request, const Target& target);
   Task<Status> MoveHandles(NodeId holder, HandleSet set);
   Task<Status> RestoreOrphans(NodeId holder, HandleSet set, const Target& target);
   Task<Status> AdoptOrphans(NodeId holder, const HandleSet& set,

@@ -286,6 +286,7 @@ class PersistentCluster : sessions::ClientLink {
       return ToInteger(daemon->GetId()) == node && daemon->GetHistory().admission_time != kNever;
     });
   }
+  std::uint64_t GetCount(const std::string& name) { return cluster_.SumCounters()[name]; }
   void FailFenceAgentFor(Duration duration) { cluster_.FailFenceAgentFor(duration); }
   void WaitForDeath(int node) {
     ASSERT_TRUE(
@@ -426,14 +427,19 @@ class RestorationTest : public testing::Test {
 
   Document OpenDocument(int index, Parameters parameters,
                         locking::Access share = locking::Access::kAll) {
+    return OpenFile(fmt::to_string(index), index, parameters, kDocumentAccess, share);
+  }
+
+  // Each `index` is another client.
+  Document OpenFile(const std::string& path, int index, Parameters parameters, AccessMask access,
+                    locking::Access share = locking::Access::kAll) {
     const records::LeaseRequest lease{
         .key = records::LeaseKey{.client = {static_cast<char>(index)}},
         .caching = parameters.caching};
     const bool has_lease = parameters.caching != Caching::kNone;
-    const std::string path = fmt::to_string(index);
     const auto file =
         RunTask(owner->GetDurableOpener().Open(kCrashedTreeId, path,
-                                               {.access = kDocumentAccess,
+                                               {.access = access,
                                                 .share = share,
                                                 .disposition = files::Disposition::kOpenIf,
                                                 .lease = has_lease ? &lease : nullptr},
@@ -659,6 +665,122 @@ TEST_F(RestorationTest, IdleHandlesSurviveACrashBesideAPausedRecoveryMaster) {
   for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
 }
 
+TEST_F(RestorationTest, RestorationAsksOnlyTheFilesMaster) {
+  StartCluster();
+  for (int index = 0; index < kDocumentCount; ++index)
+    documents.push_back(OpenDocument(index, {false, Caching::kAll}));
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  cluster->simulation.RunFor(100ms);
+  // A wrong path costs only the request to all members.
+  documents.front().path = documents.back().path;
+  documents.front().request.lease_key.reset();
+  EXPECT_EQ(Reconnect(documents.front()), Status::kObjectNameNotFound);
+  EXPECT_EQ(cluster->GetCount("durable.locate_broadcasts"), 1);
+  for (const Document& document : std::span(documents).subspan(1))
+    EXPECT_EQ(Reconnect(document), Status::kSuccess);
+  EXPECT_EQ(cluster->GetCount("durable.locate_broadcasts"), 1);
+  EXPECT_EQ(cluster->GetCount("durable.restored"), kDocumentCount);
+  // The masters were not told to remove their orphans.
+  owner = cluster->Connect(3);
+  for (const Document& document : std::span(documents).subspan(1))
+    EXPECT_EQ(Reconnect(document), Status::kObjectNameNotFound);
+  EXPECT_EQ(cluster->GetCount("durable.restored"), kDocumentCount);
+}
+
+// The handles conflict with nothing, so their guards do not show that node 2 has adopted them.
+TEST_F(RestorationTest, OrphanOfAnInterruptedMoveIsNotRestoredBesideItsCopy) {
+  const auto start_reconnections = [this](sessions::Session& session, auto& files) {
+    for (const Document& document : documents) {
+      files.emplace_back(
+          session.GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    }
+  };
+  for (Duration delay{}; delay < 24ms; delay += 1500us) {
+    SCOPED_TRACE(fmt::format("delay={}us", delay / 1us));
+    owner = nullptr;
+    documents.clear();
+    StartCluster();
+    for (int index = 0; index < kDocumentCount; ++index) {
+      documents.push_back(OpenDocument(index, {false, Caching::kRead | Caching::kHandle}));
+    }
+    cluster->daemons[1]->GetNode().GetSessionManager().AbandonSession(*owner);
+    const std::array sessions{cluster->Connect(2), cluster->Connect(3)};
+    cluster->simulation.RunFor(100ms);
+    std::deque<Future<Result<sessions::OpenedFile>>> files;
+    start_reconnections(*sessions[0], files);
+    cluster->simulation.RunFor(delay);
+    // Node 2 still answers heartbeats, but its removal of the orphans is late.
+    const auto visit_links = [&](auto change) {
+      for (const int node : {0, 3, 4, 5})
+        (cluster->simulation.GetNetwork().*change)(NodeId{2}, static_cast<NodeId>(node));
+    };
+    visit_links(&Network::HoldLink);
+    cluster->Kill(1);
+    cluster->WaitForDeath(1);
+    start_reconnections(*sessions[1], files);
+    cluster->simulation.RunFor(1s);
+    visit_links(&Network::ReleaseLink);
+    cluster->simulation.RunFor(2s);
+    for (std::size_t index = 0; index < documents.size(); ++index) {
+      EXPECT_FALSE(files[index].GetResult() && files[documents.size() + index].GetResult())
+          << index;
+    }
+  }
+}
+
+TEST_F(RestorationTest, HandlesOfOneFileShareRoundTripsAndVisitNoOtherGuard) {
+  constexpr int kHandleCount = 200;
+  constexpr int kMaxMessageDelayCount = 40;
+  const Scenario scenario = CreateCrashScenario(6);
+  StartCluster(scenario);
+  for (int index = 0; index < kHandleCount; ++index) {
+    documents.push_back(OpenFile("shared", index, {false, Caching::kRead | Caching::kHandle},
+                                 AccessMask::kReadData));
+  }
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  cluster->simulation.RunFor(100ms);
+  const std::uint64_t visit_count = cluster->GetCount("durable.guard_visits");
+  std::deque<Future<Result<sessions::OpenedFile>>> files;
+  for (const Document& document : documents) {
+    files.emplace_back(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+  }
+  cluster->simulation.RunFor(kMaxMessageDelayCount * scenario.max_network_latency);
+  for (auto& file : files) {
+    ASSERT_TRUE(file.IsReady());
+    EXPECT_EQ(file.GetResult().value().lease.value().caching, Caching::kRead | Caching::kHandle);
+  }
+  EXPECT_EQ(cluster->GetCount("durable.guard_visits"), visit_count);
+}
+
+// Each conflict concerns one guard of many, after others have been restored.
+TEST_F(RestorationTest, ConflictsEndExactlyTheirGuardsOfASharedFile) {
+  StartCluster();
+  const auto open_reader = [this](int index, locking::Access share) {
+    return OpenFile("shared", index, {false, Caching::kRead | Caching::kHandle},
+                    AccessMask::kReadData, share);
+  };
+  for (int index = 0; index < kDocumentCount; ++index)
+    documents.push_back(open_reader(index, locking::Access::kAll));
+  const Document denying_reader = open_reader(kDocumentCount, locking::Access::kRead);
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  ASSERT_EQ(Reconnect(documents.back()), Status::kSuccess);
+  documents.pop_back();
+  const sessions::SessionPointer writer = cluster->Connect(3);
+  const sessions::HandleId id = OpenPlainHandle(*writer, "shared");
+  ASSERT_EQ(cluster->ChangeLock(*writer, id, kImmediateLock), Status::kSuccess);
+  ASSERT_EQ(RunTask(writer->GetCloser().Close(id)), Status::kSuccess);
+  EXPECT_EQ(Reconnect(denying_reader), Status::kObjectNameNotFound);
+  for (const Document& document : documents) {
+    const auto file = RunTask(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    EXPECT_EQ(file.value().lease.value().caching, Caching::kNone);
+  }
+}
+
 // An expected failure; see journal/bugs/join-during-restoration-loses-handle.md.
 TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
   const auto crash_node = [this] {
@@ -675,12 +797,12 @@ TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
   ASSERT_TRUE(cluster->simulation.RunUntil([this] { return cluster->HasAdmitted(1); }, 30s));
   const Duration join_time = cluster->simulation.GetTime();
   crash_node();  // The second run has the same schedule until its reconnections.
-  cluster->simulation.RunFor(join_time - 25ms - cluster->simulation.GetTime());
+  cluster->simulation.RunFor(join_time - 45ms - cluster->simulation.GetTime());
   std::deque<Future<Result<sessions::OpenedFile>>> files;
   for (const Document& document : documents) {
     files.emplace_back(
         owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
-    cluster->simulation.RunFor(120us);
+    cluster->simulation.RunFor(200us);
   }
   cluster->simulation.RunFor(1s);
   const auto lost_count =

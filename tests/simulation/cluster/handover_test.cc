@@ -547,7 +547,22 @@ class FailbackOfConnectionsTest : public HandoverTest {
     std::optional<NodeId> importer;
   };
 
-  void StartFailback(std::span<const Duration> request_durations) {
+  void OpenDurableHandles(sessions::Session& session, int handle_count) {
+    constexpr sessions::TreeId kTreeId{1};
+    ASSERT_EQ(simulation_.RunTask(session.GetTrees().Connect(kTreeId, kShareName)),
+              Status::kSuccess);
+    for (char index = 0; index < handle_count; ++index) {
+      const records::LeaseRequest lease{.key = records::LeaseKey{.client = {index}},
+                                        .caching = records::Caching::kAll};
+      const files::OpenOptions options{.access = files::AccessMask::kReadData,
+                                       .disposition = files::Disposition::kOpenIf,
+                                       .lease = &lease};
+      ASSERT_TRUE(simulation_.RunTask(
+          session.GetDurableOpener().Open(kTreeId, fmt::to_string(+index), options, {})));
+    }
+  }
+
+  void StartFailback(std::span<const Duration> request_durations, int durable_handle_count = 0) {
     DrainSource();
     simulation_.RunFor(15s);
     Daemon& destination = GetDaemon(kDestination);
@@ -558,9 +573,11 @@ class FailbackOfConnectionsTest : public HandoverTest {
     }
     sessions::SessionManager& manager = destination.GetNode().GetSessionManager();
     const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
-    ASSERT_TRUE(manager.CreateSession(
+    const auto session = manager.CreateSession(
         user.value(),
-        {.link = &link_, .server_address = "192.0.2.1:445", .is_transferable = false}));
+        {.link = &link_, .server_address = "192.0.2.1:445", .is_transferable = false});
+    ASSERT_TRUE(session);
+    if (durable_handle_count > 0) OpenDurableHandles(**session, durable_handle_count);
     GetDaemon(kSource).GetNode().SetHealthy(true);
   }
 
@@ -596,6 +613,22 @@ TEST_F(FailbackOfConnectionsTest, NewConnectionAwaitsTheMovedOnes) {
   EXPECT_TRUE(home.GetSockets().IsHeld(sockets_.front()));
   simulation_.RunFor(1s);
   EXPECT_FALSE(home.GetSockets().IsHeld(sockets_.front()));
+}
+
+// Otherwise the sender's crash would leave backups that claim to be their handles' sole copies.
+TEST_F(FailbackOfConnectionsTest, YieldAwaitsTheReplacementOfTheBackups) {
+  StartFailback(std::array<Duration, 1>{0ms}, /*durable_handle_count=*/20);
+  Network& network = simulation_.GetNetwork();
+  ASSERT_TRUE(simulation_.RunUntil([this] { return sockets_.front().freeze_time.has_value(); }));
+  network.HoldLink(kDestination, kThirdNode);
+  const auto sum_counters = [this] { return cluster_.SumCounters(); };
+  auto initial_counts = sum_counters();
+  simulation_.RunFor(200ms);
+  EXPECT_GT(sum_counters()["handover.imported"], initial_counts["handover.imported"]);
+  EXPECT_EQ(sum_counters()["handover.yielded"], initial_counts["handover.yielded"]);
+  network.ReleaseLink(kDestination, kThirdNode);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(sockets_.front().importer, kSource);
 }
 
 TEST_F(FailbackOfConnectionsTest, BlockedRequestPausesTheOthersOnlyBriefly) {

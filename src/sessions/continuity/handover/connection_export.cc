@@ -47,10 +47,12 @@ Task<std::optional<SessionList>> ConnectionExport::Freeze(FreezeOptions options)
   const Time start_time = scheduler_.GetTime();
   const Time deadline = start_time + options.timeout;
   const Time max_deadline = start_time + kMaxFreezeTimeout;
+  // A session that begins later starts no open.
+  const SessionList initial_sessions = ListSessions();
   const auto quiesce_requests = [&] {
     const std::size_t busy_count = connections_.Quiesce(address_);
     if (busy_count > 0 && scheduler_.GetTime() >= start_time + kBreakInterruptionDelay) {
-      for (const SessionPointer& session : ListSessions())
+      for (const SessionPointer& session : initial_sessions)
         session->GetOpener().InterruptBreakWaits(options.is_urgent);
     }
     if (options.can_reset_logons && scheduler_.GetTime() >= start_time + kLogonResetDelay)
@@ -138,6 +140,11 @@ void ConnectionExport::AddToCommit(Message::Commit& commit, NodeId destination) 
   commit.set_address(address_);
   commit.mutable_load()->set_connection_count(CountConnections());
   *commit.mutable_leases() = leases_;
+}
+
+Task<> ConnectionExport::ConfirmBackups() {
+  const auto handles = sessions::SessionTransfer::ListDurableHandles(sessions_);
+  co_await manager_.GetDurableService().GetTable().GetBackups().ConfirmChanges(handles);
 }
 
 void ConnectionExport::Resume() {

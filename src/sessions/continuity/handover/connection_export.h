@@ -40,6 +40,8 @@ class ConnectionExport {
   // Returns the sessions that have made Freeze fail.
   const std::vector<SessionId>& GetBusySessions() const { return busy_session_ids_; }
   void AddToCommit(Message::Commit& commit, NodeId destination);
+  // Completes when the backups are those of AddToCommit. This object need not outlive its start.
+  Task<> ConfirmBackups();
   // Ends a frozen export until the sessions are yielded. They must continue first.
   void Resume();
   // Ends it afterwards, if the destination has failed.

@@ -466,6 +466,8 @@ void Source::HandleMessage(NodeId sender, const Message& message) {
     transfer.adoption = message.adopted();
   } else if (message.has_adopted()) {
     if (!transfer.has_connections) CompleteTransfer(sender);
+  } else if (message.is_imported() && transfer.has_connections) {
+    tasks_.Spawn(YieldConnections(sender));
   } else if (message.is_imported()) {
     YieldSessions(sender);
   } else {
@@ -505,6 +507,14 @@ void Source::CommitTransfer(NodeId destination, Transfer& transfer) {
     return AbortTransfer(destination);
   messenger_.SendMessage(destination, transfer_id_, std::move(message));
   environment_.counters.Increment("handover.committed");
+}
+
+// If this node died after the yield, an earlier backup would claim to be the handle's sole copy.
+Task<> Source::YieldConnections(NodeId destination) {
+  const std::uint64_t transfer_id = transfer_id_;
+  co_await transfers_.at(destination).connections->ConfirmBackups();
+  if (transfer_id != transfer_id_ || !transfers_.contains(destination)) co_return;
+  YieldSessions(destination);
 }
 
 void Source::YieldSessions(NodeId destination) {

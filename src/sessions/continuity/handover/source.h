@@ -126,6 +126,7 @@ class Source {
   Task<> WaitForDecisions();
   void HandlePrepared(NodeId destination, const Message::SessionIds& accepted);
   void CommitTransfer(NodeId destination, Transfer& transfer);
+  Task<> YieldConnections(NodeId destination);
   void YieldSessions(NodeId destination);
   void CompleteTransfer(NodeId destination);
   void DisconnectInterruptedSessions(NodeId destination);

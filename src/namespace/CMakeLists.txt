@@ -9,6 +9,7 @@ godwit_add_library(namespace
     intents/recovery_gate.cc
     recycling/bin_directories.cc
     recycling/calendar.cc
+    recycling/inner_bin_mover.cc
     recycling/recycle_bin.cc
     resolution/directory_descriptors.cc
     resolution/directory_lister.cc

@@ -81,3 +81,19 @@ def test_quota_of_a_home_directory_holds_after_its_node_has_died(start_ceph_clus
         ("data", "limited", 4 * MIB)]
     cluster.run_cli("quota", "set", "data/limited", "none")
     assert list_quotas() == []
+
+
+def test_deleted_quota_leaves_its_files_in_the_outer_bin(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(1)
+    session = connect(cluster)
+    for path in ("bridge", "bridge/drawings"):
+        session.mkdir("data", path)
+    with session.open("data", "bridge/drawings/deck", "w", disposition="create") as file:
+        file.write(0, b"saved")
+    cluster.run_cli("quota", "set", "data/bridge", "100M")
+    cluster.run_cli("share", "set", "data", "--recycle-days", 1)
+    for path in ("bridge/drawings/deck", "bridge/drawings", "bridge"):
+        session.delete("data", path)
+    assert not (cluster.share_directory / "bridge").exists()
+    [kept_path] = cluster.share_directory.glob("#recycle/*/*/bridge/drawings/deck")
+    assert kept_path.read_bytes() == b"saved"

@@ -5,6 +5,7 @@
 #include "file_store/quota_jobs.h"
 #include "file_store/recycle_bin_index.h"
 #include "files/file_service.h"
+#include "namespace/recycling/inner_bin_mover.h"
 #include "namespace/resolution/path_pinner.h"
 #include "volumes/mount_session.h"
 
@@ -25,6 +26,14 @@ CopyState SelectCopyState(const access::Token* token, const Location& original) 
   return can_list ? CopyState::kPermissions : CopyState::kPrivate;
 }
 
+// Returns a target without its user.
+proto::RecycleTarget DescribeOuterBin(const TreeOptions& options) {
+  proto::RecycleTarget target;
+  target.set_is_inner_volume(!options.path_in_share.empty());
+  if (!target.is_inner_volume()) target.set_home_path(options.home_path);
+  return target;
+}
+
 }  // namespace
 
 std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle,
@@ -34,12 +43,9 @@ std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle,
       (handle.has_created_file && !handle.is_directory)) {
     return std::nullopt;
   }
-  const TreeOptions& options = handle.tree->options;
-  proto::RecycleTarget target;
+  proto::RecycleTarget target = DescribeOuterBin(handle.tree->options);
   target.set_uid(caller.token->GetOptions().uid);
   target.set_user_name(caller.options.user_name);
-  target.set_is_inner_volume(!options.path_in_share.empty());
-  if (!target.is_inner_volume()) target.set_home_path(options.home_path);
   return target;
 }
 
@@ -47,8 +53,9 @@ struct RecycleBin::Request {
   TreePointer tree;  // From MakeRecyclingTree.
   const proto::RecycleTarget& target;
   const Location& source;
-  const access::Token* token = nullptr;  // The deleter's. Null when the name is removed.
+  const access::Token* token = nullptr;  // The deleter's, in PrepareDeletion.
   DestinationUser& use;
+  bool is_removal = false;  // The name is being removed, so a directory's state is final.
 };
 
 // Release 0.4.0 unlinks a deleted name, and any node can be the one that completes the deletion.
@@ -154,7 +161,7 @@ Task<Result<Location>> RecycleBin::PrepareEntry(const Request& request,
   if (IsDirectory(*source.metadata)) {
     co_return co_await directories_.PrepareCopy(
         *request.tree, parent_path, source, request.target.uid(),
-        request.token != nullptr ? SelectCopyState(request.token, source) : CopyState::kComplete);
+        request.is_removal ? CopyState::kComplete : SelectCopyState(request.token, source));
   }
   const FileIdentity file = GetIdentity(*source.metadata);
   for (int collision_count = 0;; ++collision_count) {
@@ -240,7 +247,29 @@ Task<Status> RecycleBin::RunRequest(Request request) {
 
 Task<Status> RecycleBin::UseDestination(const Tree& tree, const proto::RecycleTarget& target,
                                         const Location& source, DestinationUser use) {
-  co_return co_await RunRequest({MakeRecyclingTree(tree), target, source, nullptr, use});
+  co_return co_await RunRequest(
+      {MakeRecyclingTree(tree), target, source, nullptr, use, /*is_removal=*/true});
+}
+
+Task<Status> RecycleBin::UseCopy(const Tree& tree, const proto::RecycleTarget& target,
+                                 const Location& directory, DestinationUser use) {
+  co_return co_await RunRequest({MakeRecyclingTree(tree), target, directory, nullptr, use});
+}
+
+Task<Status> RecycleBin::MoveInnerBin(const Handle& handle, const Location& directory) {
+  const TreePointer tree = MakeRecyclingTree(*handle.tree);
+  const auto bin =
+      co_await directories_.LookUpPath(*tree, JoinPath(directory.path, kRecycleBinName));
+  if (!bin || !bin->metadata || !HasRecycleBinMarker(bin->GetName(), *bin->metadata))
+    co_return Status::kDirectoryNotEmpty;
+  InnerBinMover mover(services_.files, *this, directories_, *tree,
+                      DescribeOuterBin(handle.tree->options), directory);
+  const Status status = co_await mover.MoveBin();
+  if (status != Status::kSuccess && status != Status::kDirectoryNotEmpty) {
+    services_.environment.logger.warn("cannot move the recycle bin out of path={:?}: {}",
+                                      directory.path, GetStatusName(status));
+  }
+  co_return status;
 }
 
 Task<Status> RecycleBin::PrepareDeletion(Handle& handle, const Tree& caller,

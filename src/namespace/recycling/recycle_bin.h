@@ -47,6 +47,10 @@ class RecycleBin {
   // proceed if this fails. It creates the destination's directories.
   Task<Status> PrepareDeletion(Handle& handle, const Tree& caller, const Location& source);
 
+  // Precedes the deletion of a directory that is not empty. Succeeds if its only entry was an
+  // inner bin, which InnerBinMover has removed.
+  Task<Status> MoveInnerBin(const Handle& handle, const Location& directory);
+
   // Returns true if `path` is a bin or a part of one, so that its deletion is final.
   Task<Result<bool>> IsInBin(const Tree& tree, const std::string& path);
 
@@ -55,6 +59,10 @@ class RecycleBin {
   // Requires: the caller holds no entry lock.
   Task<Status> UseDestination(const Tree& tree, const proto::RecycleTarget& target,
                               const Location& source, DestinationUser use);
+
+  // The same for the copy of a directory that still exists. A new copy is private to its user.
+  Task<Status> UseCopy(const Tree& tree, const proto::RecycleTarget& target,
+                       const Location& directory, DestinationUser use);
 
   // `path` is relative to `bin`, and can be escaped. A handle of that directory would keep its user
   // from restoring it. Fails with kAccessDenied if it is not the server's.

@@ -97,6 +97,17 @@ Task<Status> LinkDeleter::CheckEmptiness(Handle& directory) {
   }
 }
 
+// The directory of a quota can look empty, and still have a recycle bin of its own.
+Task<Status> LinkDeleter::ClearDirectory(Handle& directory) {
+  const Status status = co_await CheckEmptiness(directory);
+  if (status != Status::kDirectoryNotEmpty) co_return status;
+  const auto location = co_await services_.locator.ReadLink(directory, /*uses_cache=*/true);
+  if (!location) co_return status;
+  const Status move_status = co_await services_.recycle_bin.MoveInnerBin(directory, *location);
+  co_return move_status == Status::kSuccess || move_status == Status::kWithdrawn ? move_status
+                                                                                 : status;
+}
+
 // Locks a directory against additions, and the name to which the handle is bound. Fails with
 // kObjectNameNotFound if a rename has given its link another name.
 Task<Result<std::vector<EntryLock>>> LinkDeleter::LockDeletedLink(const Handle& handle) {
@@ -129,7 +140,7 @@ Task<Result<std::vector<EntryLock>>> LinkDeleter::LockDeletedLink(const Handle& 
 // Returns locks that keep the directory empty. It waits for the requests that are adding an
 // entry, and delays later ones until they can see the deletion.
 Task<Result<std::vector<EntryLock>>> LinkDeleter::LockEmptyDirectory(Handle& handle) {
-  Status status = co_await CheckEmptiness(handle);
+  Status status = co_await ClearDirectory(handle);
   if (status != Status::kSuccess) co_return Fail(status);
   auto locks = co_await LockDeletedLink(handle);
   if (locks) status = co_await CheckEmptiness(handle);
@@ -223,7 +234,7 @@ Task<Status> LinkDeleter::PrepareRecycling(Handle& handle, const Tree& caller,
   if (!DescribeRecycleTarget(handle, caller) || (link != nullptr && link->is_delete_pending))
     co_return Status::kSuccess;
   if (handle.is_directory) {
-    if (const Status status = co_await CheckEmptiness(handle); status != Status::kSuccess)
+    if (const Status status = co_await ClearDirectory(handle); status != Status::kSuccess)
       co_return status;
   }
   co_return co_await services_.recycle_bin.PrepareDeletion(handle, caller, location);

@@ -87,6 +87,7 @@ class LinkDeleter {
  private:
   Task<Status> CheckEmptiness(Handle& directory);
   Task<Result<std::vector<EntryLock>>> LockDeletedLink(const Handle& handle);
+  Task<Status> ClearDirectory(Handle& directory);
   Task<Result<std::vector<EntryLock>>> LockEmptyDirectory(Handle& handle);
   Task<Status> FindLink(const Handle& handle);
   Task<Result<Location>> ReadDeletedLink(const Handle& handle);

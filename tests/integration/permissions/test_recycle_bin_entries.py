@@ -1,6 +1,7 @@
 """A recycle bin has an entry exactly for each completed deletion."""
 
 import contextlib
+import datetime
 import errno
 import os
 import shutil
@@ -213,11 +214,55 @@ def test_user_without_a_bin_frees_a_full_volume_by_truncation(root_site, exit_st
     assert shutil.disk_usage(volume).free == 1 << 20
 
 
-@known_issue
 def test_tree_of_a_quota_can_be_deleted(root_site, exit_stack):
+    """Each user's entries move to the outer bin, and stay private."""
     site = root_site
     path = mount_project(site, exit_stack)
     remove_share_on_exit(site, exit_stack)
+    enable_bin(site).create_file("erik", f"{path}/plan", b"old")
+    site.sessions["erik"].delete(site.share, f"{path}/plan")
+    [date_path] = (site.directory / path).glob("#recycle/*/*")
+    date_path.rename(date_path.with_name(
+        str(datetime.date.fromisoformat(date_path.name) - datetime.timedelta(days=1))))
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.create_file("erik", f"{path}/plan", b"new")
+    site.sessions["erik"].delete(site.share, f"{path}/plan")
+    site.sessions["hanna"].mkdir(site.share, f"{path}/cad")
+    site.create_file("hanna", f"{path}/cad/deck", b"deck")
+    with pytest.raises(godwit.Error, match="DIRECTORY_NOT_EMPTY"):
+        site.sessions["hanna"].delete(site.share, path)
+    assert len(list((site.directory / path).glob("#recycle/*/*/plan"))) == 2
+
+    assert "NT_STATUS" not in site.run_smbclient("hanna", f"deltree {path}")
+    assert not (site.directory / path).exists()
+    new_path, old_path = (str(each.relative_to(site.directory)) for each in sorted(
+        site.directory.glob("volume/#recycle/erik-*/*/project/plan*")))
+    assert [read_file(site, "erik", each) for each in (new_path, old_path)] == [b"new", b"old"]
+    with pytest.raises(godwit.AccessDenied):
+        read_file(site, "hanna", new_path)
+    [copy_path] = site.directory.glob("volume/#recycle/hanna-*/*/project")
+    site.sessions["hanna"].rename(site.share, str(copy_path.relative_to(site.directory)), path)
+    assert read_file(site, "hanna", f"{path}/cad/deck") == b"deck"
+
+
+def test_directory_of_a_quota_can_be_deleted_after_the_bin_is_turned_off(root_site, exit_stack):
+    site = root_site
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    enable_bin(site).create_file("hanna", f"{path}/plan")
+    site.sessions["hanna"].delete(site.share, f"{path}/plan")
+    site.cluster.run_cli("share", "set", site.share, "--recycle-days", 0)
+    site.sessions["hanna"].delete(site.share, path)
+    assert len(list(site.directory.glob("volume/#recycle/hanna-*/*/project/plan"))) == 1
+
+
+@known_issue
+def test_tree_of_a_closed_quota_can_be_deleted(root_site, exit_stack):
+    """Between projects without enforcement XFS refuses renames and links, as an NFS server does."""
+    site = root_site
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    subprocess.run(["chattr", "+P", "-p", "6", site.directory / "volume"], check=True)
     enable_bin(site).create_file("hanna", f"{path}/plan")
     output = site.run_smbclient("hanna", f"deltree {path}")
     assert len(list(site.directory.glob("volume/**/#recycle/**/plan"))) == 1

@@ -10,7 +10,7 @@ name snapshots otherwise, and keep them at the volume's root.
 Samba takes a format string. One pattern for a date with any separators covers the usual tools without a setting, and
 several tools in one directory. A name without a date gets its directory's birth time, unless that is older than the
 directory of snapshots and so the original's; then it gets the change time. That can be equal in several snapshots, and
-the protocol names a version by its second. So such a snapshot takes the next free second instead of being omitted.
+the protocol names a version by its second. So such a snapshot takes [a later one](bugs/snapshots-mislabelled-or-omitted.md) instead of being omitted.
 
 Only generated directories were tested for these layouts, not ZFS, Btrfs or an appliance.
 

@@ -8,6 +8,13 @@ to the next.
 **Cause.** Only the `.snap` of the share's root is listed. Snapshots of one time get consecutive seconds, which shift when one
 expires.
 
-**Open.** Not attempted.
+**Fix.** Undated snapshots of one time each get a later one from a hash of their path and inode number, usually within a minute. After
+one expires, its label is not found. Only the last of them returns to the common time.
 
-**Expected failures.** `test_snapshot_of_a_cephfs_subdirectory_is_listed`, `test_label_keeps_its_snapshot_after_another_expires`.
+**Cost.** Such snapshots are no longer in the order of their names.
+
+**Test.** `test_label_keeps_its_snapshot_after_another_expires`.
+
+**Open.** A version is a tree whose root is the share's copy. A subdirectory's snapshot has no such copy, so the tree would need a path prefix, a
+traverse check of the live directories above it, and both in a handle's moved state. That was not built. The expected failure is
+`test_snapshot_of_a_cephfs_subdirectory_is_listed`.

@@ -4,6 +4,7 @@
 #include <regex>
 
 #include <absl/time/time.h>
+#include <fmt/format.h>
 
 #include "base/parse_integer.h"
 #include "file_store/location.h"
@@ -21,6 +22,13 @@ constexpr char kSnapperDescription[] = "info.xml";
 struct SnapshotTime {
   VersionTime time;
   bool is_exact = false;  // Otherwise the snapshot can be served under a later time that is free.
+  std::optional<std::uint64_t> undated_inode;  // Of its directory, if `time` is that directory's.
+};
+
+struct UndatedSnapshot {
+  VersionTime time;
+  std::uint64_t inode = 0;
+  SnapshotAddress address;
 };
 
 VersionTime ToVersionTime(absl::Time time) {
@@ -84,7 +92,28 @@ SystemResult<std::optional<SnapshotTime>> ReadSnapshotTime(FileSystem& file_syst
       parent->birth_time != WallTime() && metadata->birth_time >= parent->birth_time;
   const WallTime time = has_own_birth_time ? metadata->birth_time : metadata->change_time;
   return SnapshotTime{
-      VersionTime(std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()))};
+      VersionTime(std::chrono::floor<std::chrono::seconds>(time.time_since_epoch())),
+      /*is_exact=*/false, metadata->inode};
+}
+
+// Several of these can have one time. Then each gets a later one that follows from its own name and
+// inode. Consecutive times would pass the label of an expired snapshot to the next.
+void AddUndatedSnapshots(std::vector<UndatedSnapshot> pending,
+                         std::map<VersionTime, SnapshotAddress>& snapshots) {
+  std::map<VersionTime, int> counts;
+  for (const auto& [time, address] : snapshots) ++counts[time];
+  for (std::uint64_t attempt = 1; !pending.empty(); ++attempt) {
+    for (const UndatedSnapshot& snapshot : pending) ++counts[snapshot.time];
+    std::erase_if(pending, [&](const UndatedSnapshot& snapshot) {
+      return counts[snapshot.time] == 1 &&
+             snapshots.emplace(snapshot.time, snapshot.address).second;
+    });
+    for (UndatedSnapshot& snapshot : pending) {
+      const std::uint64_t hash =
+          HashStoredPath(fmt::format("{} {} {}", snapshot.address.path, snapshot.inode, attempt));
+      snapshot.time += std::chrono::seconds(1 + hash % (60 * attempt));
+    }
+  }
 }
 
 // Returns nullopt if no base has `directory`.
@@ -142,20 +171,26 @@ SystemResult<std::map<VersionTime, SnapshotAddress>> ListSnapshots(
           .and_then([&](const auto& opened) { return file_system.ListDirectory(*opened); });
   if (!entries) return Fail(entries.error());
   std::ranges::sort(*entries, {}, &DirectoryEntry::name);
+  std::vector<UndatedSnapshot> undated_snapshots;
   for (const DirectoryEntry& entry : *entries) {
     SnapshotAddress address{JoinPath(directory_path, entry.name),
                             source.root_path.substr((*base_path)->size())};
     const auto read = ReadSnapshotTime(file_system, source, address.path);
     if (!read) return Fail(read.error());
     if (!*read) continue;
-    auto [time, is_exact] = **read;
-    while (!is_exact && snapshots.contains(time)) time += 1s;
     if (ParseInteger<std::uint32_t>(entry.name) &&
         ReadMetadata(file_system, source, JoinPath(address.path, kSnapperDescription))) {
       address.suffix.insert(0, kSnapperSuffix);
     }
+    auto [time, is_exact, undated_inode] = **read;
+    if (undated_inode) {
+      undated_snapshots.push_back({time, *undated_inode, std::move(address)});
+      continue;
+    }
+    while (!is_exact && snapshots.contains(time)) time += 1s;
     snapshots.emplace(time, std::move(address));
   }
+  AddUndatedSnapshots(std::move(undated_snapshots), snapshots);
   return snapshots;
 }
 

@@ -2,6 +2,7 @@
 
 import datetime
 import os
+import shutil
 import struct
 
 import godwit
@@ -185,3 +186,26 @@ def test_newest_versions_are_listed_if_not_all_fit(start_cluster):
         (cluster.share_directory / ".snapshots" / label / "plan").touch()
     output = run_smbclient(cluster, "allinfo plan")
     assert output.count("@GMT-") > 1000 and labels[-1] in output
+
+
+def test_label_keeps_its_snapshot_after_another_expires(start_cluster, connect_smb):
+    """The snapshots' directories have one time, as those of an unchanged root have."""
+    def read_versions(client, labels):
+        opens = {label: open_version(client, "plan", label) for label in labels}
+        return {label: read_data(client, file_id) for label, (status, file_id) in opens.items()
+                if status == Status.SUCCESS}
+
+    cluster = start_cluster(2, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    directory = cluster.share_directory / ".snapshots"
+    for name in "abcd":
+        (directory / name).mkdir(parents=True)
+        (directory / name / "plan").write_text(name)
+    (cluster.share_directory / "plan").touch()
+    client = connect_smb(cluster, 0)
+    versions = read_versions(client, list_versions(client, client.open_file("plan", "r")))
+    assert sorted(versions.values()) == [b"a", b"b", b"c", b"d"]
+    shutil.rmtree(directory / "a")
+    client = connect_smb(cluster, 1)
+    assert read_versions(client, versions).items() <= versions.items()
+    remaining = read_versions(client, list_versions(client, client.open_file("plan", "r")))
+    assert sorted(remaining.values()) == [b"b", b"c", b"d"]

@@ -12,4 +12,4 @@ its ID, and an administrator with an older list would close the wrong file. Now 
 
 **Cost.** A hash table of all handles for each such call.
 
-**Test.** `CollidingHandlesGetIdsThatNeitherInherits`.
+**Test.** `CollidingHandlesGetIdsThatNeitherInherits`. The former expected failure, with 320,000 handles, passed too, but takes minutes.

@@ -52,7 +52,8 @@ struct TreeOptions {
   mutable bool is_storage_exclusive = false;
   // In a share of home directories: '/' and the name of the one to which client paths are relative.
   std::string home_path;
-  std::string home_share;  // That share's own name, where a client can use the user's.
+  std::string home_share;               // That share's own name, where a client can use the user's.
+  bool requires_existing_home = false;  // Only a connect uses it, so trees can be equal without it.
   std::shared_ptr<const std::string> blocked_names;  // Patterns, separated by commas. Can be null.
   std::uint32_t recycle_days = 0;                    // Zero without a recycle bin.
   std::string user_name;                             // For the directory in a recycle bin.

@@ -172,6 +172,8 @@ RequestResult<> PutWithOptions(Records& records, proto::ShareEntry share,
   if (request.checks_traversal()) share.clear_traverse_bypass_time();
   if (request.has_is_storage_exclusive())
     share.set_is_storage_exclusive(request.is_storage_exclusive());
+  if (request.has_requires_existing_home())
+    share.set_requires_existing_home(request.requires_existing_home());
   if (request.has_is_dfs_root()) share.set_is_dfs_root(request.is_dfs_root());
   if (request.has_is_continuously_available())
     share.set_is_continuously_available(request.is_continuously_available());

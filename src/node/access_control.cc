@@ -47,6 +47,7 @@ Task<Result<files::TreeOptions>> AccessControl::AuthorizeShare(const sessions::U
       .is_storage_exclusive = grant->share->is_storage_exclusive(),
       .home_path = grant->home_name.empty() ? "" : "/" + grant->home_name,
       .home_share = grant->home_name.empty() ? "" : grant->share->name(),
+      .requires_existing_home = grant->share->requires_existing_home(),
       .blocked_names =
           grant->share->blocked_names().empty()
               ? nullptr

@@ -94,7 +94,8 @@ Task<Status> PrepareDirectory(files::FileService& files, const files::Tree& priv
   co_return co_await files.SetPathDescriptor(privileged_tree, path, descriptor, /*inherits=*/false);
 }
 
-Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree) {
+Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree,
+                                  bool can_create) {
   const files::TreePointer parent_tree = MakePrivilegedTreeAt(tree, /*home_path=*/"");
   const auto parent = co_await files.QueryPathDescriptor(*parent_tree, "");
   if (!parent) co_return parent.error();
@@ -104,6 +105,11 @@ Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& 
     return files::IsHomeOfUser(tree, descriptor, is_parent_writable);
   };
   const files::TreePointer privileged_tree = MakePrivilegedTree(tree);
+  if (!can_create) {
+    const auto home = co_await files.QueryPathDescriptor(*privileged_tree, "");
+    if (home == Fail(Status::kObjectNameNotFound)) co_return Status::kBadNetworkName;
+    if (!home) co_return home.error();
+  }
   const access::DescriptorUpdate descriptor = MakePrivateDescriptor(tree);
   co_return co_await PrepareDirectory(files, *privileged_tree, "", descriptor, belongs_to_user);
 }

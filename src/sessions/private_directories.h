@@ -29,7 +29,9 @@ Task<Status> PrepareDirectory(
     absl::FunctionRef<bool(const access::SecurityDescriptor&)> is_acceptable);
 
 // Prepares the directory at `tree.options.home_path`. The user must own an existing one, or be
-// allowed to add files to it: it can belong to an earlier account of that name.
-Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree);
+// allowed to add files to it: it can belong to an earlier account of that name. Unless it
+// `can_create` one, it fails with kBadNetworkName for an absent one.
+Task<Status> PrepareHomeDirectory(files::FileService& files, const files::Tree& tree,
+                                  bool can_create);
 
 }  // namespace godwit::sessions

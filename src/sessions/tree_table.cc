@@ -88,7 +88,8 @@ Task<Result<TreeTable::Entry>> TreeTable::Authorize(Entry entry) {
       co_return co_await Authorize(std::move(entry));
   }
   if (tree && !options->home_path.empty() && options->root_path != entry.checked_root_path) {
-    const Status status = co_await PrepareHomeDirectory(files_, **tree);
+    const Status status =
+        co_await PrepareHomeDirectory(files_, **tree, !options->requires_existing_home);
     if (status != Status::kSuccess) tree = Fail(status);
     entry.home_share = options->home_share;
     entry.home_path = options->home_path;

@@ -178,6 +178,7 @@ class Applier {
     // By default every user would get the directory's group, which Samba gives only its members.
     if (entry == shares_.end() || share.group.empty()) fields.set_gid(identity::kNoShareGid);
     fields.set_checks_traversal(true);  // As Samba does.
+    if (share.has_home_directories) fields.set_requires_existing_home(true);
     fields.set_allows_guests(share.guest_access != GuestAccess::kNone);
     fields.set_allows_guest_writes(share.guest_access == GuestAccess::kWrite);
     if (share.is_continuously_available) fields.set_is_continuously_available(true);

@@ -40,11 +40,13 @@ files::LiveRoot DecodeLiveRoot(const wire::TreeOptions::LiveRoot& message) {
 }  // namespace
 
 void EncodeTreeOptions(const files::TreeOptions& options, wire::TreeOptions& message) {
-  // A new field does not compile until it is named here. `identities` is the destination's own.
+  // A new field does not compile until it is named here. `identities` is the destination's own,
+  // and it reads `requires_existing_home` from the share.
   const auto& [root_path, file_system_id, is_read_only, credentials, volume, user_token, identities,
                max_cache_age, path_in_share, traverse_bypass_time, hides_unreadable_entries,
-               is_dfs_root, is_storage_exclusive, home_path, home_share, blocked_names,
-               recycle_days, user_name, is_continuously_available, live_root] = options;
+               is_dfs_root, is_storage_exclusive, home_path, home_share, requires_existing_home,
+               blocked_names, recycle_days, user_name, is_continuously_available, live_root] =
+      options;
   message.set_root_path(root_path);
   message.set_file_system_id(file_system_id);
   message.set_volume_id(volume.id);

@@ -382,3 +382,18 @@ def test_plan_gives_a_reason_for_each_module():
     assert "`recycle` becomes --recycle-days" in reason
     assert "`full_audit` is replaced by `godwit audit`" in reason
     assert "`fruit` has no replacement" in reason
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="files of several users need root")
+def test_migration_admits_no_user_without_a_directory(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("user", "add", "bob", input="password")
+    run_apply(cluster, input=f"[old]\npath = {cluster.share_directory}/%U\nread only = no\n")
+    session = connect(cluster, user="bob", password="password")
+    for share in ("old", "bob"):
+        assert get_status(write_file, session, "file", b"new", share) == "BAD_NETWORK_NAME"
+    assert not (cluster.share_directory / "bob").exists()
+    (cluster.share_directory / "bob").mkdir()
+    cluster.run_cli("share", "refresh", "old")
+    write_file(session, "file", b"new", "old")
+    assert (cluster.share_directory / "bob/file").read_bytes() == b"new"

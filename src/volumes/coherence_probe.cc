@@ -12,6 +12,7 @@ using Finding = CoherenceProbe::Finding;
 
 constexpr char kDataName[] = "data";
 constexpr char kIdleName[] = "idle";
+constexpr char kUnflushedName[] = "unflushed";
 constexpr char kAttributeKey[] = "user.godwit.probe";
 // The partner creates these after each change that has succeeded. One of release 0.4.0 makes none.
 constexpr char kTruncatedName[] = "truncated";
@@ -43,7 +44,7 @@ SystemResult<bool> HasContent(FileSystem& file_system, Descriptor file, const st
 
 }  // namespace
 
-SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round) {
+SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round, FlushTest* flush_test) {
   SystemResult<Finding> finding;
   if (round == 0) finding = CreateFiles(file_system).map([] { return Finding(); });
   if (finding && round <= 1) {
@@ -54,15 +55,27 @@ SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uin
     }
     if (!opened) return Fail(opened.error());
   }
+  const auto is_testing_flush = [&] {
+    return flush_test != nullptr && flush_test->write_count == round && !flush_test->needs_flush &&
+           io_mode_ == IoMode::kDirect;
+  };
+  if (finding && round > 0 && is_testing_flush()) {
+    const SystemResult<bool> is_current = HasUnflushedContent(file_system, round - 1);
+    flush_test->needs_flush = is_current == false;
+    if (!is_current) flush_test->write_count = 0;
+  }
   if (finding && round > 0) finding = CheckData(file_system, round);
   if (finding && !*finding && round > 0) finding = CheckNames(file_system, round);
   if (finding && !*finding) finding = TestIdleWriter(file_system, round);
   if (!finding || *finding || round == kLastRound) return finding;
-  return MakeChanges(file_system, round).map([] { return Finding(); });
+  return MakeChanges(file_system, round).map([&] {
+    if (is_testing_flush() && WriteUnflushedContent(file_system, round)) ++flush_test->write_count;
+    return Finding();
+  });
 }
 
 void CoherenceProbe::CloseFile(FileSystem& file_system) {
-  for (OwnedDescriptor* file : {&file_, &idle_writer_}) {
+  for (OwnedDescriptor* file : {&file_, &idle_writer_, &unflushed_file_}) {
     if (file->IsOpen()) std::ignore = file_system.CloseFile(file->Release());
   }
 }
@@ -231,6 +244,26 @@ SystemResult<> CoherenceProbe::WriteContent(FileSystem& file_system, std::uint32
   return file_system.ReopenFile(*file_, OpenMode::kReadWrite, io_mode_).and_then([&] {
     return WriteContent(file_system, round);
   });
+}
+
+SystemResult<bool> CoherenceProbe::HasUnflushedContent(FileSystem& file_system, std::uint32_t round) {
+  if (!unflushed_file_.IsOpen()) {
+    const auto file = file_system.OpenFile(*directory_, kUnflushedName, OpenMode::kReadWrite, io_mode_);
+    if (!file) return Fail(file.error());
+    unflushed_file_ = OwnedDescriptor(closer_, *file);
+  }
+  return HasContent(file_system, *unflushed_file_, GetContent(round), Coherence::kEnforced);
+}
+
+SystemResult<> CoherenceProbe::WriteUnflushedContent(FileSystem& file_system, std::uint32_t round) {
+  if (round == 0) {
+    const auto file = file_system.CreateFile(*directory_, kUnflushedName, 0600, io_mode_);
+    if (!file) return Fail(file.error());
+    unflushed_file_ = OwnedDescriptor(closer_, *file);
+  }
+  const SystemResult<> written =
+      file_system.WriteFile(*unflushed_file_, kOffset, GetContent(round), Coherence::kSkipped);
+  return file_system.SkipPublishing(*unflushed_file_).and_then([&] { return written; });
 }
 
 }  // namespace godwit::files

@@ -20,12 +20,19 @@ class CoherenceProbe {
   // Completes the sentence "This node ...", or is nullopt if the round saw no stale state.
   using Finding = std::optional<std::string>;
 
+  // Shows whether the hosts see each other's writes without PublishWrites. Each round reads the
+  // previous one's write to a further file, and writes it again.
+  struct FlushTest {
+    std::uint32_t write_count = 0;  // kLastRound at the end, unless a host has not taken part.
+    bool needs_flush = false;       // A host has missed a write.
+  };
+
   // `root` is the share's directory, and outlives this object.
   CoherenceProbe(DescriptorCloser& closer, Descriptor root, std::string name)
       : closer_(closer), root_(root), name_(std::move(name)) {}
 
-  // Round 0 creates the directory.
-  SystemResult<Finding> RunRound(FileSystem& file_system, std::uint32_t round);
+  // Round 0 creates the directory. Continues `flush_test`, unless that is null.
+  SystemResult<Finding> RunRound(FileSystem& file_system, std::uint32_t round, FlushTest* flush_test = nullptr);
   void CloseFile(FileSystem& file_system);
   // Leaves whatever it cannot remove.
   void RemoveFiles(FileSystem& file_system);
@@ -45,6 +52,8 @@ class CoherenceProbe {
   SystemResult<Finding> CheckIdleWriter(FileSystem& file_system);
   SystemResult<> MakeChanges(FileSystem& file_system, std::uint32_t round);
   SystemResult<> WriteContent(FileSystem& file_system, std::uint32_t round);
+  SystemResult<bool> HasUnflushedContent(FileSystem& file_system, std::uint32_t round);
+  SystemResult<> WriteUnflushedContent(FileSystem& file_system, std::uint32_t round);
 
   DescriptorCloser& closer_;
   const Descriptor root_;
@@ -52,6 +61,7 @@ class CoherenceProbe {
   OwnedDescriptor directory_;
   OwnedDescriptor file_;
   OwnedDescriptor idle_writer_;
+  OwnedDescriptor unflushed_file_;
   IoMode io_mode_ = IoMode::kDirect;
 };
 

@@ -21,6 +21,13 @@ bool HasEnded(const proto::FilesMessage::ProbeTurn& turn) {
   return turn.round() > CoherenceProbe::kLastRound || turn.outcome_case() != turn.OUTCOME_NOT_SET;
 }
 
+// Elsewhere a flush makes no request. ceph-fuse reports lost writes only to a flush, and GlusterFS
+// needs a sync.
+bool CanOmitFlush(const MountInfo& mount) {
+  return mount.type.starts_with("fuse") && mount.type != "fuse.ceph-fuse" &&
+         mount.type != "fuse.glusterfs";
+}
+
 }  // namespace
 
 Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address,
@@ -53,6 +60,14 @@ Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address
   }
 
   running_verifications_[id] = purpose;
+  if (CanOmitFlush(*info)) {
+    WriteVisibility& visibility = write_visibilities_[id];
+    const bool is_other_mount = entry != verifications_.end() &&
+        (entry->second.device != directory.metadata.device || entry->second.info != *info);
+    if (is_other_mount && visibility == WriteVisibility::kImmediate)
+      visibility = WriteVisibility::kUnknown;
+    result->write_visibility = &visibility;
+  }
   const std::vector<NodeId> partners = co_await FindPartners(id, purpose);
   const bool needs_mode = partners.empty() && !is_known && !info->is_local;
   if (needs_mode) result = co_await RunProbe(address, *directory.descriptor, *result, std::nullopt);
@@ -82,6 +97,8 @@ void VolumeVerifier::HandleMessage(NodeId sender, const proto::FilesMessage& mes
     return poll_.SendResponse(sender, message.request_id(), std::move(response));
   }
   const Turn& turn = message.probe_turn();
+  if (turn.name().empty()) UpdateWriteVisibility(turn);
+  poll_.SendResponse(sender, message.request_id(), {});
   if (const auto entry = mailboxes_.find(turn.name()); entry != mailboxes_.end()) {
     entry->second.received_turn = turn;
     entry->second.arrival.NotifyAll();
@@ -117,9 +134,17 @@ Task<ShareResult<Mount>> VolumeVerifier::RunProbe(const ShareAddress& address, D
   turn.set_path(address.path);
   turn.set_volume_id(address.volume.id);
   turn.set_colocated_path(address.volume.colocated_path);
+  turn.set_file_system_id(address.file_system_id);
   CoherenceProbe probe(closer_, root, turn.name());
-  turn = co_await RunRounds(probe, partner, std::move(turn));
+  turn = co_await RunRounds(probe, partner, std::move(turn), partner && CanOmitFlush(mount.info));
   if (turn.has_incoherence()) co_return Fail(ShareError{turn.incoherence()});
+  if (turn.needs_flush()) {
+    // Nodes that share a mount, and so its cache, have passed the test with each other.
+    proto::FilesMessage request;
+    request.mutable_probe_turn()->set_file_system_id(address.file_system_id);
+    request.mutable_probe_turn()->set_needs_flush(true);
+    co_await poll_.AskMembers([&](NodeId) { return request; }, kTurnTimeout);
+  }
   // A read-only volume fails every probe, so only the first failure is logged.
   if (turn.has_error() && !verifications_.contains(address.file_system_id)) {
     environment_.logger.warn("cannot test the coherence of path={:?}: {}", address.path,
@@ -140,19 +165,24 @@ Task<> VolumeVerifier::JoinProbe(NodeId initiator, Turn turn) {
     co_return SendTurn(initiator, turn);
   }
   CoherenceProbe probe(closer_, *directory->descriptor, turn.name());
-  co_await RunRounds(probe, initiator, std::move(turn));
+  // The test continues only if the initiator has begun it.
+  co_await RunRounds(probe, initiator, std::move(turn), /*tests_flush=*/true);
 }
 
 Task<VolumeVerifier::Turn> VolumeVerifier::RunRounds(CoherenceProbe& probe,
-                                                     std::optional<NodeId> partner, Turn turn) {
+                                                     std::optional<NodeId> partner, Turn turn, bool tests_flush) {
   const NodeId self = environment_.self.id;
   const bool is_initiator = turn.round() == 0;
   const auto entry = mailboxes_.try_emplace(turn.name(), environment_.scheduler).first;
   Mailbox& mailbox = entry->second;
   bool should_remove_files = true;
   while (!HasEnded(turn)) {
-    const auto finding = co_await storage_.Run(
-        [&](FileSystem& file_system) { return probe.RunRound(file_system, turn.round()); });
+    CoherenceProbe::FlushTest flush_test{turn.unflushed_write_count(), turn.needs_flush()};
+    const auto finding = co_await storage_.Run([&](FileSystem& file_system) {
+      return probe.RunRound(file_system, turn.round(), tests_flush ? &flush_test : nullptr);
+    });
+    turn.set_unflushed_write_count(flush_test.write_count);
+    turn.set_needs_flush(flush_test.needs_flush);
     if (!finding) {
       turn.set_error(
           fmt::format("node {}: {}", self, std::make_error_code(finding.error()).message()));
@@ -183,10 +213,23 @@ Task<VolumeVerifier::Turn> VolumeVerifier::RunRounds(CoherenceProbe& probe,
     }
   }
   mailboxes_.erase(entry);
+  UpdateWriteVisibility(turn);
   if (should_remove_files) {
     co_await storage_.Run([&](FileSystem& file_system) { probe.RemoveFiles(file_system); });
   }
   co_return turn;
+}
+
+// A missed write outweighs all other results, until the node restarts.
+void VolumeVerifier::UpdateWriteVisibility(const Turn& turn) {
+  if (turn.has_incoherence()) return;  // Its initiator will not serve the volume.
+  if (turn.needs_flush()) {
+    write_visibilities_[turn.file_system_id()] = WriteVisibility::kAfterFlush;
+  } else if (turn.round() > CoherenceProbe::kLastRound &&
+             turn.unflushed_write_count() == CoherenceProbe::kLastRound) {
+    WriteVisibility& visibility = write_visibilities_[turn.file_system_id()];
+    if (visibility == WriteVisibility::kUnknown) visibility = WriteVisibility::kImmediate;
+  }
 }
 
 void VolumeVerifier::SendTurn(NodeId recipient, const Turn& turn) {

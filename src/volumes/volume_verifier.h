@@ -10,6 +10,9 @@
 
 namespace godwit::files {
 
+// Whether another host sees a direct write to a volume as soon as the call has returned.
+enum class WriteVisibility : std::uint8_t { kUnknown, kImmediate, kAfterFlush };
+
 // How this node uses one mount.
 struct Mount {
   MountInfo info;
@@ -18,6 +21,13 @@ struct Mount {
   // answered, or the probe could not write.
   bool is_verified = false;
   bool is_probed = false;  // The probe's first round has completed, so `io_mode` is no guess.
+  // Can be null. Later probes change its target, also those of other nodes.
+  const WriteVisibility* write_visibility = nullptr;
+
+  bool HasSynchronousWrites() const {
+    return io_mode == IoMode::kDirect && write_visibility != nullptr &&
+           *write_visibility == WriteVisibility::kImmediate;
+  }
 };
 
 // Decides whether this node may serve a volume through its mount, and how. Before it serves network
@@ -71,7 +81,8 @@ class VolumeVerifier {
                                     std::optional<NodeId> partner);
   Task<> JoinProbe(NodeId initiator, Turn turn);
   // Runs `turn.round`, and alternates with `partner`. Returns the turn that ended the probe.
-  Task<Turn> RunRounds(CoherenceProbe& probe, std::optional<NodeId> partner, Turn turn);
+  Task<Turn> RunRounds(CoherenceProbe& probe, std::optional<NodeId> partner, Turn turn, bool tests_flush);
+  void UpdateWriteVisibility(const Turn& turn);
   void SendTurn(NodeId recipient, const Turn& turn);
 
   Environment environment_;
@@ -80,6 +91,7 @@ class VolumeVerifier {
   MemberPoll& poll_;
   Function<bool(std::uint32_t)> is_serving_;
   std::map<std::uint32_t, Verification> verifications_;  // By file system ID.
+  std::map<std::uint32_t, WriteVisibility> write_visibilities_;  // Never erased.
   std::map<std::uint32_t, Purpose> running_verifications_;
   std::map<std::string, Mailbox> mailboxes_;  // By the name of the probe's directory.
   std::uint64_t probe_count_ = 0;

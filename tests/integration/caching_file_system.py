@@ -4,7 +4,7 @@ A FUSE file system in which each open file has the caches that a host has on a n
 it keeps written data until a close or sync, and its size until the attributes are read again.
 While the file NAME.stalled exists, a flush of NAME blocks, and so does an open while data is
 unflushed. While NAME.write.stalled exists, a write blocks after it has created NAME.write.started.
-As in libfuse 3, ten requests are served at a time.
+As in libfuse 3, ten requests are served at a time. Each takes 2 ms while the file `slow` exists.
 """
 
 import dataclasses
@@ -36,6 +36,8 @@ class CachingFileSystem(fusepy.Operations):
 
     def __call__(self, operation, path, *arguments):
         with self._workers:
+            if os.path.exists(f"{self._backing_directory}/slow"):
+                time.sleep(0.002)
             return super().__call__(operation, self._backing_directory + path, *arguments)
 
     chmod, mkdir, unlink = os.chmod, os.mkdir, os.unlink

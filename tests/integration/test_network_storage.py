@@ -110,9 +110,10 @@ def test_a_hook_runs_while_closing_a_file_blocks(
     handle.lock_async(0, 1).result(timeout=10)
 
 
+@pytest.mark.parametrize("is_slow", [False, True])
 @pytest.mark.parametrize("file_count", [1, 12])
 def test_blocked_files_delay_neither_lease_renewals_nor_opens(
-        caching_mount, start_cluster, connect, tmp_path, exit_stack, file_count):
+        caching_mount, start_cluster, connect, tmp_path, exit_stack, file_count, is_slow):
     backing_directory = tmp_path / "backing"
     cluster = start_cluster(1)
     cluster.kill_node(0)
@@ -132,6 +133,10 @@ def test_blocked_files_delay_neither_lease_renewals_nor_opens(
     executor = exit_stack.enter_context(ThreadPoolExecutor(12))
     writers = [session.open("remote", str(index % file_count), access="rw", share_mode="rw")
                for index in range(12)]
+    if is_slow:  # Waiting calls make the node measure the server's thread count.
+        (backing_directory / "slow").touch()
+        for _ in range(10):
+            list(executor.map(lambda writer: writer.write(0, b"old"), writers))
     stalls = exit_stack.enter_context(contextlib.ExitStack())
     for number in range(file_count):
         stall_flag = backing_directory / f"share/{number}.stalled"

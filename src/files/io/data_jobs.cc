@@ -136,7 +136,10 @@ Task<SystemResult<>> DataJobs::WriteAndPublish(EffectToken /*token*/, CachedDesc
   co_await descriptors_.BeginWrite(entry);
   const records::ScopedLock call = lost_writes_.TrackCall(entry.file);
   const DataAccess access(entry, true);
-  const bool needs_checksum = !data.empty() && !HasAny(entry.handle.share, Access::kWrite);
+  const bool is_shared = HasAny(entry.handle.share, Access::kWrite);
+  const bool needs_checksum = !data.empty() && !is_shared;
+  // A shared file's writer can hold a lock meanwhile. Its next sync still reports a loss.
+  const bool omits_flush = !data.empty() && is_shared && access.tree.root->mount.HasSynchronousWrites();
   if (entry.unsynced_writes)
     entry.unsynced_writes->RemoveWrites(range.offset, range.offset + range.length);
   const std::uint64_t earlier_write_count = entry.write_count;
@@ -147,7 +150,8 @@ Task<SystemResult<>> DataJobs::WriteAndPublish(EffectToken /*token*/, CachedDesc
         if (needs_checksum) checksum = WriteChecksums::ComputeChecksum(data);
         access.SelectCredentials(file_system);
         const SystemResult<> written = write(file_system, access.file);
-        published = file_system.PublishWrites(access.file);
+        published = written && omits_flush ? file_system.SkipPublishing(access.file)
+                                           : file_system.PublishWrites(access.file);
         return written;
       });
 

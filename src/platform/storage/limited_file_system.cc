@@ -113,6 +113,9 @@ class LimitedFileSystem final : public FileSystem {
       return base_->PublishWrites(file).and_then([&] { return limiter_.ExtractCloseError(file); });
     });
   }
+  SystemResult<> SkipPublishing(Descriptor file) override {
+    return base_->SkipPublishing(file).and_then([&] { return limiter_.ExtractCloseError(file); });
+  }
   SystemResult<> DiscardCachedData(Descriptor file) override {
     return RunFileCall(file, [&] { return base_->DiscardCachedData(file); });
   }

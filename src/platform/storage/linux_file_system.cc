@@ -444,9 +444,13 @@ class LinuxFileSystem final : public FileSystem {
   SystemResult<> PublishWrites(Descriptor file) override {
     const int duplicate = fcntl(ToInteger(file), F_DUPFD_CLOEXEC, 0);
     const auto published = CheckTransfer(file, duplicate < 0 ? duplicate : close(duplicate));
-    if (duplicate >= 0 && std::exchange(has_unpublished_write_, false))
-      lease_guard_->GetUnpublishedWrites().RemoveThread();
+    if (duplicate >= 0) EndUnpublishedWrite();
     return published;
+  }
+
+  SystemResult<> SkipPublishing(Descriptor /*file*/) override {
+    EndUnpublishedWrite();
+    return {};
   }
 
   SystemResult<> DiscardCachedData(Descriptor file) override {
@@ -573,6 +577,11 @@ class LinuxFileSystem final : public FileSystem {
   }
 
  private:
+  void EndUnpublishedWrite() {
+    if (std::exchange(has_unpublished_write_, false))
+      lease_guard_->GetUnpublishedWrites().RemoveThread();
+  }
+
   // `write` makes one modification, and does not block before it.
   long RunWrite(auto write) {
     return lease_guard_ == nullptr ? write() : lease_guard_->RunWrite(write);

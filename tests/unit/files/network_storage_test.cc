@@ -232,6 +232,69 @@ TEST_F(NetworkStorageTest, SimultaneousFirstConnectionsProbeEachOther) {
   EXPECT_FALSE(first_tree.GetResult() && second_tree.GetResult());
 }
 
+class FlushOmissionTest : public NetworkStorageTest {
+ protected:
+  FlushOmissionTest() { volume.SetMountInfo({.type = "fuse"}); }
+
+  // Returns the flushes of two writes.
+  int CountFlushes(Client& client, const char* share_mode = "rwd") {
+    OpenFile file = client.Open("file", "rw", share_mode);
+    int flush_count = 0;
+    volume.SetFaultInjector([&](const FileCall& call) {
+      flush_count += call.operation == FileOperation::kClose && call.path == "/share/file";
+      return std::nullopt;
+    });
+    for (int index = 0; index < 2; ++index) EXPECT_EQ(file.Write("new"), kSuccess);
+    volume.SetFaultInjector(nullptr);
+    EXPECT_EQ(file.Close(), kSuccess);
+    return flush_count;
+  }
+};
+
+TEST_F(FlushOmissionTest, SharedWritesAreFlushedUntilTwoNodesHaveSeenEachOthers) {
+  Client first = Connect(0);
+  EXPECT_EQ(CountFlushes(first), 2);
+  Client second = Connect(1);
+  EXPECT_EQ(CountFlushes(first), 0);
+  EXPECT_EQ(CountFlushes(second), 0);
+  EXPECT_EQ(CountFlushes(second, "r"), 2);
+}
+
+TEST_F(FlushOmissionTest, MissedWriteMakesAllNodesFlush) {
+  Client first = Connect(0);
+  Client second = Connect(1);
+  volume.SetFaultInjector([&](const FileCall& call) {
+    if (call.operation == FileOperation::kRead && call.path.ends_with("/unflushed"))
+      volume.FindInode(call.path)->data = "outdated";
+    return std::nullopt;
+  });
+  Client third = Connect(2);
+  for (Client* client : {&first, &second, &third}) EXPECT_EQ(CountFlushes(*client), 2);
+}
+
+TEST_F(FlushOmissionTest, FailedTestOmitsNoFlush) {
+  Client first = Connect(0);
+  volume.SetFaultInjector([&](const FileCall& call) {
+    const bool fails = call.operation == FileOperation::kRead && call.path.ends_with("/unflushed");
+    return fails ? std::optional(simulation::FileFault{}) : std::nullopt;
+  });
+  Client second = Connect(1);
+  for (Client* client : {&first, &second}) EXPECT_EQ(CountFlushes(*client), 2);
+}
+
+TEST_F(FlushOmissionTest, SyncReportsALossThatOnlyAFlushIsToldOf) {
+  Client first = Connect(0);
+  Client second = Connect(1);
+  ASSERT_EQ(CountFlushes(first), 0);
+  OpenFile file = first.Open("file", "rw");
+  ASSERT_EQ(file.Write("new"), kSuccess);
+  volume.LoseUnsyncedWrites("/share/file", std::errc::io_error, simulation::LossReport::kClose);
+  ASSERT_EQ(file.Write("later", 3), kSuccess);
+  EXPECT_EQ(file.Flush(), kUnexpectedIoError);
+  EXPECT_EQ(file.Write("last"), kUnexpectedIoError);
+  EXPECT_EQ(file.Close(), kUnexpectedIoError);
+}
+
 TEST_F(NetworkStorageTest, FullVolumeIsServedWithoutAProbe) {
   Client first = Connect(0);
   volume.SetCapacity(0);

@@ -230,8 +230,8 @@ class FileSystem {
   // Does what a close of `file` would: sends the writes that this host has buffered, without
   // waiting for a disk, and returns the error of any that were lost.
   virtual SystemResult<> PublishWrites(Descriptor file) = 0;
-  // Replaces PublishWrites where a write reaches the storage before it returns. It makes no request,
-  // so it returns only a loss that the storage has already reported.
+  // Replaces PublishWrites where a write reaches the storage before it returns. It makes no
+  // request, so it returns only a loss that the storage has already reported.
   virtual SystemResult<> SkipPublishing(Descriptor /*file*/) { return {}; }
   // Drops the file's unmodified data from this host's cache, and revalidates its size.
   virtual SystemResult<> DiscardCachedData(Descriptor file) = 0;

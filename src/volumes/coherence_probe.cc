@@ -44,7 +44,8 @@ SystemResult<bool> HasContent(FileSystem& file_system, Descriptor file, const st
 
 }  // namespace
 
-SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round, FlushTest* flush_test) {
+SystemResult<Finding> CoherenceProbe::RunRound(FileSystem& file_system, std::uint32_t round,
+                                               FlushTest* flush_test) {
   SystemResult<Finding> finding;
   if (round == 0) finding = CreateFiles(file_system).map([] { return Finding(); });
   if (finding && round <= 1) {
@@ -246,9 +247,11 @@ SystemResult<> CoherenceProbe::WriteContent(FileSystem& file_system, std::uint32
   });
 }
 
-SystemResult<bool> CoherenceProbe::HasUnflushedContent(FileSystem& file_system, std::uint32_t round) {
+SystemResult<bool> CoherenceProbe::HasUnflushedContent(FileSystem& file_system,
+                                                       std::uint32_t round) {
   if (!unflushed_file_.IsOpen()) {
-    const auto file = file_system.OpenFile(*directory_, kUnflushedName, OpenMode::kReadWrite, io_mode_);
+    const auto file =
+        file_system.OpenFile(*directory_, kUnflushedName, OpenMode::kReadWrite, io_mode_);
     if (!file) return Fail(file.error());
     unflushed_file_ = OwnedDescriptor(closer_, *file);
   }

@@ -32,7 +32,8 @@ class CoherenceProbe {
       : closer_(closer), root_(root), name_(std::move(name)) {}
 
   // Round 0 creates the directory. Continues `flush_test`, unless that is null.
-  SystemResult<Finding> RunRound(FileSystem& file_system, std::uint32_t round, FlushTest* flush_test = nullptr);
+  SystemResult<Finding> RunRound(FileSystem& file_system, std::uint32_t round,
+                                 FlushTest* flush_test = nullptr);
   void CloseFile(FileSystem& file_system);
   // Leaves whatever it cannot remove.
   void RemoveFiles(FileSystem& file_system);

@@ -62,7 +62,8 @@ Task<ShareResult<Mount>> VolumeVerifier::VerifyMount(const ShareAddress& address
   running_verifications_[id] = purpose;
   if (CanOmitFlush(*info)) {
     WriteVisibility& visibility = write_visibilities_[id];
-    const bool is_other_mount = entry != verifications_.end() &&
+    const bool is_other_mount =
+        entry != verifications_.end() &&
         (entry->second.device != directory.metadata.device || entry->second.info != *info);
     if (is_other_mount && visibility == WriteVisibility::kImmediate)
       visibility = WriteVisibility::kUnknown;
@@ -170,7 +171,8 @@ Task<> VolumeVerifier::JoinProbe(NodeId initiator, Turn turn) {
 }
 
 Task<VolumeVerifier::Turn> VolumeVerifier::RunRounds(CoherenceProbe& probe,
-                                                     std::optional<NodeId> partner, Turn turn, bool tests_flush) {
+                                                     std::optional<NodeId> partner, Turn turn,
+                                                     bool tests_flush) {
   const NodeId self = environment_.self.id;
   const bool is_initiator = turn.round() == 0;
   const auto entry = mailboxes_.try_emplace(turn.name(), environment_.scheduler).first;

@@ -81,7 +81,8 @@ class VolumeVerifier {
                                     std::optional<NodeId> partner);
   Task<> JoinProbe(NodeId initiator, Turn turn);
   // Runs `turn.round`, and alternates with `partner`. Returns the turn that ended the probe.
-  Task<Turn> RunRounds(CoherenceProbe& probe, std::optional<NodeId> partner, Turn turn, bool tests_flush);
+  Task<Turn> RunRounds(CoherenceProbe& probe, std::optional<NodeId> partner, Turn turn,
+                       bool tests_flush);
   void UpdateWriteVisibility(const Turn& turn);
   void SendTurn(NodeId recipient, const Turn& turn);
 
@@ -90,7 +91,7 @@ class VolumeVerifier {
   DescriptorCloser& closer_;
   MemberPoll& poll_;
   Function<bool(std::uint32_t)> is_serving_;
-  std::map<std::uint32_t, Verification> verifications_;  // By file system ID.
+  std::map<std::uint32_t, Verification> verifications_;          // By file system ID.
   std::map<std::uint32_t, WriteVisibility> write_visibilities_;  // Never erased.
   std::map<std::uint32_t, Purpose> running_verifications_;
   std::map<std::string, Mailbox> mailboxes_;  // By the name of the probe's directory.

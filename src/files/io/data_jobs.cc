@@ -139,7 +139,8 @@ Task<SystemResult<>> DataJobs::WriteAndPublish(EffectToken /*token*/, CachedDesc
   const bool is_shared = HasAny(entry.handle.share, Access::kWrite);
   const bool needs_checksum = !data.empty() && !is_shared;
   // A shared file's writer can hold a lock meanwhile. Its next sync still reports a loss.
-  const bool omits_flush = !data.empty() && is_shared && access.tree.root->mount.HasSynchronousWrites();
+  const bool omits_flush =
+      !data.empty() && is_shared && access.tree.root->mount.HasSynchronousWrites();
   if (entry.unsynced_writes)
     entry.unsynced_writes->RemoveWrites(range.offset, range.offset + range.length);
   const std::uint64_t earlier_write_count = entry.write_count;

@@ -24,9 +24,9 @@ void ModificationClaims::AdoptClaim(const Handle& handle, EntryClaim claim,
   claim.ReportChange(handle.parent_lease);
   State& state = states_[&handle];
   state.handle = &handle;
-  state.claims.push_back(std::move(claim));
   // A link state can name other entries, so a handle that has one claims again.
-  state.is_claimed = true;
+  if (!state.claims) state.claims = std::make_shared<ClaimSet>();
+  state.claims->entries.push_back(std::move(claim));
   state.value = std::move(value);
   state.value_state = ValueState::kComplete;
   MarkIdle(state);
@@ -35,7 +35,8 @@ void ModificationClaims::AdoptClaim(const Handle& handle, EntryClaim claim,
 
 bool ModificationClaims::NeedsCompletion(const Handle& handle) const {
   const auto entry = states_.find(&handle);
-  return entry != states_.end() && entry->second.value && entry->second.modification_count == 0 &&
+  return entry != states_.end() && entry->second.value && !entry->second.claims->is_shared &&
+         entry->second.modification_count == 0 &&
          entry->second.value_state != ValueState::kComplete;
 }
 
@@ -101,8 +102,8 @@ void ModificationClaims::ReleaseClaims(const Handle& handle) {
   // A failed sync can have changed the size since it was read.
   const bool is_current =
       state.value_state == ValueState::kComplete && handle.sync_status == Status::kSuccess;
-  if (state.value && is_current && HasCurrentClaims(state))
-    state.claims.front().SetValue(*state.value);
+  if (state.value && is_current && HasCurrentClaims(state) && !state.claims->is_shared)
+    state.claims->entries.front().SetValue(*state.value);
   states_.erase(entry);
 }
 
@@ -134,7 +135,7 @@ void ModificationClaims::ReportModification(State& state, Modification modificat
   // Linux caches a directory's own attributes under its lease. No claim is in that record.
   if (state.handle->is_directory && modification != Modification::kUnlisted)
     names_.ReportChange(GetFileKey(*state.handle), /*spared_lease=*/{});
-  for (EntryClaim& claim : state.claims) {
+  for (EntryClaim& claim : state.claims->entries) {
     const std::optional<records::RecordKey> directory = claim.SuppressReport();
     if (!directory || modification == Modification::kUnlisted) continue;
     if (modification == Modification::kWrite) {
@@ -159,7 +160,7 @@ Version ModificationClaims::GetLinkVersion(const Handle& handle) const {
 }
 
 bool ModificationClaims::HasCurrentClaims(const State& state) const {
-  return state.is_claimed && state.claimed_kind == state.kind &&
+  return state.claims && state.claimed_kind == state.kind &&
          state.link_version == GetLinkVersion(*state.handle);
 }
 
@@ -172,24 +173,52 @@ Task<> ModificationClaims::ClaimNames(State& state) {
     }
     const Version link_version = GetLinkVersion(handle);
     const ClaimKind kind = state.kind;
-    std::vector<Task<EntryClaim>> requests;
-    for (const locking::LinkName& name : co_await ListClaimedNames(handle)) {
-      requests.push_back(claims_.ClaimEntry(
-          records::MakeFileKey(GetFileKey(handle).file_system_id, name.parent_inode),
-          std::string(GetLastName(name.path)), kind));
-    }
     // The old claims last until this assignment, since other modifications can be in progress.
-    state.claims = co_await RunConcurrently(environment_.scheduler, std::move(requests));
+    state.claims = co_await AcquireClaims(handle, kind);
     state.value.reset();
-    if (state.claims.size() == 1 && !state.has_changed_attributes)
-      state.value = state.claims.front().GetPreviousValue();
+    if (state.claims->entries.size() == 1 && !state.claims->is_shared &&
+        !state.has_changed_attributes)
+      state.value = state.claims->entries.front().GetPreviousValue();
     if (state.value && GetIdentity(state.value->metadata) != handle.identity) state.value.reset();
     state.link_version = link_version;
     state.claimed_kind = kind;
-    state.is_claimed = true;
     state.is_claiming = false;
     progress_.NotifyAll();
   }
+}
+
+Task<std::shared_ptr<ModificationClaims::ClaimSet>> ModificationClaims::AcquireClaims(
+    const Handle& handle, ClaimKind kind) {
+  const records::RecordKey file = GetFileKey(handle);
+  std::vector<ClaimedName> names;
+  for (const locking::LinkName& name : co_await ListClaimedNames(handle)) {
+    names.emplace_back(records::MakeFileKey(file.file_system_id, name.parent_inode),
+                       GetLastName(name.path));
+  }
+  const bool is_shareable = !handle.is_directory && HasAny(handle.share, locking::Access::kWrite);
+  if (const auto entry = shareable_claims_.find(file);
+      is_shareable && entry != shareable_claims_.end()) {
+    if (const auto claims = entry->second.lock(); claims->names == names) {
+      claims->is_shared = true;
+      co_return claims;
+    }
+  }
+
+  std::vector<Task<EntryClaim>> requests;
+  requests.reserve(names.size());
+  for (const auto& [directory, name] : names)
+    requests.push_back(claims_.ClaimEntry(directory, name, kind));
+  auto entries = co_await RunConcurrently(environment_.scheduler, std::move(requests));
+  if (!is_shareable) co_return std::make_shared<ClaimSet>(std::move(entries));
+  const auto delete_claims = [this, file](const ClaimSet* claims) {
+    const auto entry = shareable_claims_.find(file);
+    if (entry != shareable_claims_.end() && entry->second.expired()) shareable_claims_.erase(entry);
+    delete claims;
+  };
+  const std::shared_ptr<ClaimSet> claims(new ClaimSet{std::move(entries), std::move(names)},
+                                         delete_claims);
+  shareable_claims_[file] = claims;
+  co_return claims;
 }
 
 Task<std::vector<locking::LinkName>> ModificationClaims::ListClaimedNames(const Handle& handle) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include <absl/container/btree_set.h>
@@ -26,7 +28,8 @@ enum class Modification : std::uint8_t {
 };
 
 // Claims the entry of a handle's link while the handle modifies its file. A file's claim stays
-// until the handle has been idle for 100 ms, so a series of writes costs one round trip.
+// until the handle has been idle for 100 ms, so a series of writes costs one round trip. The
+// handles of one file share it, so a shared database costs none while it is in use.
 class ModificationClaims {
  public:
   ModificationClaims(Environment environment, Storage& storage, const records::LockService& locks,
@@ -90,15 +93,22 @@ class ModificationClaims {
   // after it has been read. An open compares a recently changed file's descriptor itself.
   enum class ValueState : std::uint8_t { kOutdated, kHasMetadata, kComplete };
 
+  using ClaimedName = std::pair<records::RecordKey, std::string>;  // With its directory.
+
+  struct ClaimSet {
+    std::vector<EntryClaim> entries;
+    std::vector<ClaimedName> names;  // Of `entries`, if another handle may share the set.
+    bool is_shared = false;          // No handle then knows all changes of the entry.
+  };
+
   struct State : boost::intrusive::list_base_hook<
                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     const Handle* handle = nullptr;
     ClaimKind kind = ClaimKind::kEntry;
-    std::vector<EntryClaim> claims;  // Empty until they are granted.
+    std::shared_ptr<ClaimSet> claims;  // Null until they are granted.
     // What `claims` cover.
     Version link_version;
     ClaimKind claimed_kind = ClaimKind::kEntry;
-    bool is_claimed = false;
     bool is_claiming = false;
     std::optional<EntryValue> value;  // Of the only claim, if only its metadata can have changed.
     ValueState value_state = ValueState::kOutdated;
@@ -116,6 +126,7 @@ class ModificationClaims {
   Version GetLinkVersion(const Handle& handle) const;
   bool HasCurrentClaims(const State& state) const;
   Task<> ClaimNames(State& state);
+  Task<std::shared_ptr<ClaimSet>> AcquireClaims(const Handle& handle, ClaimKind kind);
   Task<std::vector<locking::LinkName>> ListClaimedNames(const Handle& handle);
   void MarkIdle(State& state);
   void ReleaseIdleClaims();
@@ -125,6 +136,8 @@ class ModificationClaims {
   const records::LockService& locks_;
   names::NameService& names_;
   EntryClaims& claims_;
+  // The latest set of each file whose handles share writing. Its destruction removes it.
+  std::map<records::RecordKey, std::weak_ptr<ClaimSet>> shareable_claims_;
   absl::node_hash_map<const Handle*, State> states_;
   boost::intrusive::list<State, boost::intrusive::constant_time_size<false>> idle_states_;
   // The directories that may have had leases during a handle's writes.

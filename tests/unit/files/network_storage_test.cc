@@ -20,6 +20,10 @@ class NetworkStorageTest : public testing::Test, public FileCluster {
     return GetStatus(simulation.RunTask(client.service.ConnectTree(std::move(options))));
   }
 
+  std::uint64_t GetSize(Client& client, std::string_view path) {
+    return simulation.RunTask(client.service.StatPath(*client.tree, path)).value().size;
+  }
+
   // Returns a client of `node` that has not connected /share.
   Client ConnectOtherVolume(int node) {
     volume.CreateDirectories(fmt::format("/other{}", node));
@@ -230,6 +234,36 @@ TEST_F(NetworkStorageTest, SimultaneousFirstConnectionsProbeEachOther) {
   Future second_tree(second.service.ConnectTree({.root_path = "/share"}));
   simulation.RunFor(1s);
   EXPECT_FALSE(first_tree.GetResult() && second_tree.GetResult());
+}
+
+TEST_F(NetworkStorageTest, WritersOfOneNodeShareTheClaimOfTheirEntry) {
+  Client client = Connect(0);
+  Client observer = Connect(1);
+  std::array files = {client.Open("file", "rw"), client.Open("file", "rw")};
+  ASSERT_EQ(GetSize(observer, "file"), 3);
+  const std::uint64_t earlier_claim_count = client.GetCount("names.claims");
+  ASSERT_EQ(files[0].Write("a", 3), kSuccess);
+  simulation.RunFor(60ms);
+  ASSERT_EQ(files[1].Write("b", 4), kSuccess);
+  simulation.RunFor(60ms);  // The first handle has released its part.
+  EXPECT_EQ(GetSize(observer, "file"), 5);
+  ASSERT_EQ(files[0].Write("c", 5), kSuccess);
+  EXPECT_EQ(GetSize(observer, "file"), 6);
+  EXPECT_EQ(client.GetCount("names.claims") - earlier_claim_count, 1);
+  for (OpenFile& file : files) ASSERT_EQ(file.Close(), kSuccess);
+  RunUntilIdle();
+  EXPECT_EQ(GetSize(observer, "file"), 6);
+}
+
+TEST_F(NetworkStorageTest, WriterSharesNoClaimOfAFormerName) {
+  Client client = Connect(0);
+  Client observer = Connect(1);
+  std::array files = {client.Open("file", "rw"), client.Open("file", "rw")};
+  ASSERT_EQ(files[0].Write("a", 3), kSuccess);
+  ASSERT_EQ(observer.Open("file", "d").Rename("renamed"), kSuccess);
+  ASSERT_EQ(GetSize(observer, "renamed"), 4);
+  ASSERT_EQ(files[1].Write("b", 4), kSuccess);
+  EXPECT_EQ(GetSize(observer, "renamed"), 5);
 }
 
 class FlushOmissionTest : public NetworkStorageTest {

@@ -48,6 +48,6 @@ godwit_add_library(records
     record_key.cc
     record_manager.cc
   DEPENDS godwit::cluster_log godwit::effects godwit::handover_proto godwit::locking
-    godwit::records_proto PkgConfig::xxhash)
+    godwit::records_proto absl::flat_hash_map PkgConfig::xxhash)
 add_subdirectory(directories)
 add_subdirectory(recovery)

@@ -2,7 +2,7 @@
 
 **Found by** an independent test (a model) of failovers.
 
-**Symptom.** A silent node delays a durable handle's locks and a directory's deletion, and if degraded also compatible opens, for
+**Symptom.** A silent node delayed a durable handle's locks. It delays a directory's deletion, and if degraded also compatible opens, for
 3 s instead of 0.3 s.
 
 **Cause.** A durable handle's lock awaits its backup, which can be on that node. A degraded node never counts as absent, but still

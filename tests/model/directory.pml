@@ -25,6 +25,8 @@
 #define RECALL_IGNORES_LOAD 11
 #define HOLD_SURVIVES_MOVE 12
 #define RECALLING_CLAIM_OMITS_ONE_MARKER 13
+#define CLAIM_NOT_REGISTERED 14
+#define CLAIM_NOT_BOUNDED 15
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -56,7 +58,7 @@
 
 mtype = { IDLE, ASKING, READING, STORING, CLAIMING, CHANGING, RELEASING };
 mtype = { LOOK_UP, STORE, CLAIM, RESTORE, RELEASE, RELEASE_HOLD, MARKER,
-          ANSWER, HELD_ANSWER, GRANT, RECALL, PING, PONG };
+          ANSWER, HELD_ANSWER, GRANT, RECALL, PING, REGISTERING_PING, PONG };
 
 chan links[NODE_COUNT * NODE_COUNT] = [6] of { mtype, bit, byte };
 
@@ -74,8 +76,11 @@ byte awaited_pongs[NODE_COUNT];
  * the nodes since whose latest lookup no claim has begun or ended. */
 byte value[2], claims[2], sole_claims[2], waiting_claims[2], holders[2], unchanged_for[2];
 byte missing_markers = ALL_NODES, deferred_claims;
+/* The bounds: the nodes that may have a claim, as each witness knows them, and from the markers. */
+byte registered_claims[NODE_COUNT], bounded_claims;
 
-#define IS_PROVISIONAL (self == 1 && missing_markers != 0 && MUTATION != PROVISIONAL_RECORD_CACHES)
+#define IS_PROVISIONAL (self == 1 && MUTATION != PROVISIONAL_RECORD_CACHES && \
+  ((missing_markers & (missing_markers - 1)) != 0 || (missing_markers & bounded_claims) != 0))
 #define ALLOWS_CLAIMS (self == 0 || missing_markers == 0 || MUTATION == CLAIM_BEFORE_MARKERS || \
   ((missing_markers & (missing_markers - 1)) == 0 && \
    (!HOLDS || MUTATION == RECALLING_CLAIM_OMITS_ONE_MARKER)))
@@ -89,7 +94,12 @@ inline send_request(kind) {
   if
   :: MASTER == self && MUTATION != NO_CONFIRMATION ->
     awaited_pongs[self] = 1 + reads_left + 4 * changes_left; /* Unique for this request. */
-    select_peer(); SEND(peer, PING, awaited_pongs[self])
+    select_peer();
+    if
+    :: state[self] == CLAIMING && self == 0 && MUTATION != CLAIM_NOT_REGISTERED ->
+      SEND(peer, REGISTERING_PING, awaited_pongs[self])
+    :: else -> SEND(peer, PING, awaited_pongs[self])
+    fi
   :: else
   fi
 }
@@ -117,7 +127,7 @@ inline apply_move() {
       is_recalled[self] = false; send_request(LOOK_UP)
     :: else
     fi;
-    SEND(1, MARKER, 0)
+    SEND(1, MARKER, (self == 0 && MUTATION != CLAIM_NOT_BOUNDED -> claims[0] : registered_claims[self]))
   :: else
   fi
 }
@@ -192,6 +202,7 @@ inline handle_request() {
   :: kind == RELEASE_HOLD -> holders[self] = holders[self] & ~BIT(sender)
   :: kind == MARKER ->
     missing_markers = missing_markers & ~BIT(sender);
+    bounded_claims = (bounded_claims | argument) & missing_markers;
     unchanged_for[self] = 0
   fi;
   advance_claims()
@@ -204,6 +215,9 @@ inline handle_message() {
   fi;
   if
   :: kind == PING -> SEND(sender, PONG, argument)
+  :: kind == REGISTERING_PING ->
+    registered_claims[self] = (has_moved[self] -> registered_claims[self] : BIT(sender));
+    SEND(sender, PONG, argument)
   :: kind == PONG -> awaited_pongs[self] = (argument == awaited_pongs[self] -> 0 : awaited_pongs[self])
   :: kind == ANSWER || kind == HELD_ANSWER || kind == GRANT ->
     if

@@ -1,5 +1,6 @@
 godwit_add_library(directory_records
   SOURCES
+    claim_registrar.cc
     directory_master.cc
     directory_store.cc
     entry_table.cc

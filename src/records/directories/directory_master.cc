@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/check.h"
+#include "records/directories/lock_scope.h"
 #include "records/directories/version_ids.h"
 
 namespace godwit::names {
@@ -48,8 +49,10 @@ void DirectoryMaster::HandleRequest(NodeId sender, const wire::Request& request)
   }
   if (request.has_lock()) return locks_.AddRequest(directory.key, sender, request);
   if (request.has_unlock()) return ReleaseLock(directory, sender, request);
+  // A node that still holds an inactive one absent relies on its bounds, which must not grow.
   if (request.has_claim() && !request.claim().is_restored() &&
-      !CanAddClaim(directory.key, request.claim().recalls_holds())) {
+      (!buckets_.IsActive(sender) ||
+       !CanAddClaim(directory.key, request.claim().recalls_holds()))) {
     environment_.counters.Increment("names.deferred_claims");
     deferred_claims_.emplace_back(sender, request);
     return;
@@ -107,10 +110,10 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
   if (record == nullptr) {
     record = &store_.CreateRecord(directory);
     record->epoch = buckets_.GetEpoch();
-    record->is_provisional = FindTakeover(directory.key) != nullptr;
+    record->is_provisional = MayHaveUnknownClaim(directory.key);
   }
   // A scan of a provisional record can have overlapped a claim that this node did not know.
-  if (record->is_provisional && FindTakeover(directory.key) == nullptr) {
+  if (record->is_provisional && !MayHaveUnknownClaim(directory.key)) {
     record->is_provisional = false;
     record->ClearEntries(store_.TakeStamp());
   }
@@ -125,6 +128,31 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
 
 const recovery::Takeover* DirectoryMaster::FindTakeover(const records::RecordKey& key) const {
   return recovery_.FindTakeover(std::max(buckets_.GetMoveEpoch(key), peer_loss_epoch_));
+}
+
+bool DirectoryMaster::MayHaveUnknownClaim(const records::RecordKey& key) const {
+  const recovery::Takeover* takeover = FindTakeover(key);
+  if (takeover == nullptr) return false;
+  // Nodes of 0.4.0 add no claim to the bounds.
+  if (!takeover->IsServed() || !takeover->unbounded_nodes.empty() ||
+      recovery_.FindTakeover(peer_loss_epoch_) != nullptr ||
+      buckets_.GetView().cluster_version < cluster_log::kRelease05Version) {
+    return true;
+  }
+  return std::ranges::any_of(takeover->awaited_nodes, [&](NodeId node) {
+    return records_.GetBounds().FindScope(node, MakeClaimScopeKey(key)) != nullptr;
+  });
+}
+
+void DirectoryMaster::AddBounds(const DirectoryRecord& record, bool has_moved) {
+  if (!has_moved && !buckets_.HasAbsentNode()) return;
+  for (const auto& [key, users] : record.users) {
+    for (const ClaimState& claim : users.claims) {
+      if (has_moved || !buckets_.IsPresent(claim.origin))
+        records_.GetBounds().AddScope(claim.origin, MakeClaimScopeKey(record.id.key),
+                                      MakeClaimScope());
+    }
+  }
 }
 
 // A stale path needs only its holder. A stale answer needs two outdated nodes: the previous master,
@@ -318,7 +346,9 @@ void DirectoryMaster::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   for (const records::RecordKey& key : store_.ListKeys()) {
     DirectoryRecord* record = store_.FindRecord(key);
     if (record == nullptr) continue;
-    if (!buckets_.IsCurrent(key, record->epoch)) {
+    const bool has_moved = !buckets_.IsCurrent(key, record->epoch);
+    AddBounds(*record, has_moved);
+    if (has_moved) {
       store_.EraseRecord(*record);
       continue;
     }

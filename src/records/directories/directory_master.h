@@ -29,8 +29,11 @@ class DirectoryMaster {
 
  private:
   DirectoryRecord& PrepareRecord(const DirectoryId& directory);
-  // Returns null unless a node may have a claim that this one does not know.
+  // Returns null unless a node's report on the key's bucket is missing.
   const recovery::Takeover* FindTakeover(const records::RecordKey& key) const;
+  bool MayHaveUnknownClaim(const records::RecordKey& key) const;
+  // For the claims of absent nodes, and for all if the record's bucket has moved.
+  void AddBounds(const DirectoryRecord& record, bool has_moved);
   // Returns false while a client can still get an answer by an earlier map of the key's bucket.
   bool CanAddClaim(const records::RecordKey& key, bool recalls_holds) const;
   void AddClaim(DirectoryRecord& record, NodeId sender, const wire::Request& request);

@@ -25,4 +25,11 @@ inline locking::Scope MakeScope(bool is_exclusive) {
   return {.ranges = {MakeScopeRange(is_exclusive)}};
 }
 
+// All claims in one directory appear as one shared lock, under a key that is no name.
+inline records::RecordKey MakeClaimScopeKey(const records::RecordKey& directory) {
+  return MakeScopeKey(directory, "/claims");
+}
+
+inline locking::Scope MakeClaimScope() { return MakeScope(/*is_exclusive=*/false); }
+
 }  // namespace godwit::names

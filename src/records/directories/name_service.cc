@@ -12,6 +12,10 @@ std::uint64_t ToNanoseconds(Duration duration) {
   return static_cast<std::uint64_t>(duration.count());
 }
 
+bool IncludesClaim(const LockRequest& request) {
+  return request.mode == LockMode::kExclusive && !request.spellings.empty();
+}
+
 }  // namespace
 
 Claim& Claim::operator=(Claim&& other) noexcept {
@@ -101,6 +105,7 @@ void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
     lease_listener_->BreakAllLeases();
   Outbox::Report report;
   locks_.HandleBucketChange(report);
+  registrar_.UpdateAllRegistrations();
   for (auto& [id, claim] : claims_) {
     if (buckets_.IsCurrent(claim.directory.key, claim.epoch)) continue;
     environment_.counters.Increment("names.restored_claims");
@@ -198,6 +203,8 @@ Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std:
   wire::Request::Claim message;
   if (!spelling.empty()) message.add_spellings(std::move(spelling));  // See MakeDeletionKey.
   message.set_recalls_holds(recalls_holds);
+  while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
+  registrar_.AddClaim(directory.key);
   Claim claim;
   Answer answer = co_await SendRequest(directory, key, [&](wire::Request& request) {
     claim.id_ = request.id();
@@ -215,6 +222,11 @@ Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
                                                           std::vector<LockRequest> requests,
                                                           Duration max_age) {
   while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
+  const bool adds_claim = std::ranges::any_of(requests, IncludesClaim);
+  if (adds_claim) registrar_.AddClaim(directory.key);
+  const absl::Cleanup cleanup = [&] {
+    if (adds_claim) registrar_.RemoveClaim(directory.key);
+  };
   while (true) {
     const std::uint64_t first_id = last_request_id_ + 1;
     last_request_id_ += requests.size();
@@ -228,7 +240,8 @@ Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
       LockRequest& request = requests[index];
       auto& [lock, answer] = (*granted)[index];
       Grant& grant = grants.emplace_back(std::move(lock), Claim(), std::move(answer));
-      if (request.mode == LockMode::kShared || request.spellings.empty()) continue;
+      if (!IncludesClaim(request)) continue;
+      registrar_.AddClaim(directory.key);
       for (const Entry& entry : grant.answer.entries) {
         for (const std::string& spelling : entry.spellings)
           AddSpelling(request.spellings, spelling);
@@ -274,6 +287,7 @@ void NameService::ReportChange(const records::RecordKey& directory,
 
 void NameService::ReleaseClaim(std::uint64_t id) {
   GrantedClaim claim = std::move(claims_.extract(id).mapped());
+  registrar_.RemoveClaim(claim.directory.key);
   // A destructor must not call the listener, so the master's break returns to this node too.
   if (claim.has_leases && !claim.is_reported)
     outbox_.AddRequest(claim.directory, "").mutable_report_change();

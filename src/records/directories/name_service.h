@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "records/directories/claim_registrar.h"
 #include "records/directories/directory_master.h"
 #include "records/directories/lock_client.h"
 #include "records/leases/lease_types.h"
@@ -199,6 +200,7 @@ class NameService final : recovery::TakeoverListener {
   DirectoryMaster master_;
   std::uint64_t last_request_id_ = 0;
   LockClient locks_;
+  ClaimRegistrar registrar_{environment_, buckets_, registrations_};
   RecallHandler handle_recall_;
   LeaseListener* lease_listener_ = nullptr;
   std::map<std::uint64_t, PendingRequest*> pending_requests_;

@@ -34,6 +34,70 @@ TEST_F(TakeoverTest, CachesNothingWhileASilentNodeMayHaveClaims) {
   EXPECT_EQ(GetState(2, "a"), "new");
 }
 
+class BoundedClaimTest : public NameClusterTest {
+ protected:
+  BoundedClaimTest() {
+    view.cluster_version = cluster_log::kRelease05Version;
+    PublishView();
+  }
+
+  void SilenceNode(int node) {
+    IsolateNode(node);
+    SuspectNode(node);
+  }
+
+  bool CanCacheValue() {
+    CacheValue(2, "a", "old");
+    return GetState(2, "a") == "old";
+  }
+};
+
+TEST_F(BoundedClaimTest, CachesADirectoryInWhichTheSilentMasterHasNoClaim) {
+  std::ignore = ClaimEntry(0, "a");
+  simulation.RunFor(1s);
+  SilenceNode(0);
+  EXPECT_TRUE(CanCacheValue());
+  EXPECT_TRUE(LookUp(2, "a", {}, /*requests_hold=*/true).is_held);
+  DeclareNodeDead(0);
+  EXPECT_EQ(GetState(2, "a"), "old");
+}
+
+TEST_F(BoundedClaimTest, CachesNothingBesideAClaimOfTheSilentMaster) {
+  const Claim claim = ClaimEntry(0, "a");
+  std::ignore = ClaimEntry(0, "b");
+  simulation.RunFor(1s);
+  SilenceNode(0);
+  EXPECT_FALSE(CanCacheValue());
+}
+
+TEST_F(BoundedClaimTest, CachesNothingBesideAnEntryLockOfTheSilentMaster) {
+  const auto grants = simulation.RunTask(
+      nodes[0].names.LockEntries(directory, {{.key = "a", .spellings = {"a"}}}, kMaxAge));
+  simulation.RunFor(1s);
+  SilenceNode(0);
+  EXPECT_FALSE(CanCacheValue());
+}
+
+TEST_F(BoundedClaimTest, CachesNothingBesideASilentNodesClaimAtAMasterThatFailsNext) {
+  const Claim claim = ClaimEntry(1, "a");
+  SilenceNode(1);
+  SilenceNode(0);
+  EXPECT_FALSE(CanCacheValue());
+}
+
+TEST_F(BoundedClaimTest, GrantsNoClaimToANodeThatHasNotLearnedOfItsAbsence) {
+  for (const int peer : {0, 2, 3})
+    simulation.GetNetwork().HoldLink(static_cast<NodeId>(peer), NodeId{1});
+  SuspectNode(1);
+  Future claim(StartClaim(1, "a"));
+  EXPECT_TRUE(CanCacheValue());
+  for (const int peer : {0, 2, 3})
+    simulation.GetNetwork().ReleaseLink(static_cast<NodeId>(peer), NodeId{1});
+  RunUntilIdle();
+  EXPECT_TRUE(claim.IsReady());
+  EXPECT_FALSE(CanCacheValue());
+}
+
 TEST_F(TakeoverTest, KeepsAnOutdatedMasterFromAnsweringItsOwnClient) {
   CacheValue(1, "a", "old");
   IsolateNode(0);

@@ -11,6 +11,11 @@
 
 namespace godwit::membership {
 
+enum class LeaseCheck : std::uint8_t {
+  kFinal,
+  kPreliminary,  // Reads only the clocks. The request makes a final check before its answer.
+};
+
 // The record loop's copy of the node's lease. While it is valid, the node has not been declared
 // dead. An answer that depends on cluster state is sent only after a check made after the state
 // was read:
@@ -30,10 +35,12 @@ class NodeLease {
   void RequireConfirmations(Confirmer confirmer) { confirmer_ = std::move(confirmer); }
 
   bool NeedsConfirmations() const { return confirmer_ != nullptr; }
-  bool CanAnswerAtOnce() const { return !NeedsConfirmations() && HasTimeLeft(); }
-  Task<> WaitUntilValid() {
+  bool CanAnswerAtOnce(LeaseCheck check = LeaseCheck::kFinal) const {
+    return !NeedsConfirmation(check) && HasTimeLeft();
+  }
+  Task<> WaitUntilValid(LeaseCheck check = LeaseCheck::kFinal) {
     // The checks that begin during one confirmation share the next.
-    const std::uint64_t required_count = confirmer_ ? started_count_ + 1 : 0;
+    const std::uint64_t required_count = NeedsConfirmation(check) ? started_count_ + 1 : 0;
     while (completed_count_ < required_count || !HasTimeLeft()) {
       if (started_count_ == completed_count_ && started_count_ < required_count)
         StartConfirmation();
@@ -63,6 +70,10 @@ class NodeLease {
   }
 
  private:
+  bool NeedsConfirmation(LeaseCheck check) const {
+    return check == LeaseCheck::kFinal && NeedsConfirmations();
+  }
+
   void StartConfirmation() {
     ++started_count_;
     confirmer_([this] {

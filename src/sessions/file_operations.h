@@ -52,7 +52,8 @@ class FileOperations {
   // These call any other method of FileService:
   //
   //   co_await operations.CallOnHandle(handle_id, &files::FileService::Write, offset, data);
-  template <typename Value, typename... Parameters>
+  template <membership::LeaseCheck kCheck = membership::LeaseCheck::kFinal, typename Value,
+            typename... Parameters>
   Task<Value> CallOnHandle(HandleId handle_id,
                            Task<Value> (files::FileService::*method)(files::Handle&, Parameters...),
                            std::type_identity_t<Parameters>... arguments) {
@@ -91,7 +92,7 @@ class FileOperations {
         operation.GetShare().written_byte_count += std::get<1>(std::tie(arguments...)).size();
       }
     }
-    if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
+    if (!lease_.CanAnswerAtOnce(kCheck)) co_await lease_.WaitUntilValid(kCheck);
     co_return result;
   }
 

@@ -10,6 +10,8 @@
 namespace godwit::sessions {
 namespace {
 
+using membership::LeaseCheck;
+
 constexpr std::size_t kBatchSize = 256;  // Of unlocks and cancellations.
 
 locking::RangeLock GetRangeLock(const files::LockElement& element) {
@@ -66,11 +68,14 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
   const bool is_imported = wait_options && HasImportedRequest(wait_options->request_id);
   const bool is_unlock =
       !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
-  Task<Result<Version>> change = is_imported ? TakeOutcome(wait_options->request_id)
-                                 : is_unlock ? Unlock(handle_id, elements)
-                                             : Lock(handle_id, elements, std::move(wait_options));
   auto* const entry = handles_.FindEntry(handle_id);
-  if (entry == nullptr || !entry->durable) return change;
+  const bool is_durable = entry != nullptr && entry->durable;
+  const LeaseCheck check = is_durable ? LeaseCheck::kPreliminary : LeaseCheck::kFinal;
+  Task<Result<Version>> change = is_imported ? TakeOutcome(wait_options->request_id, check)
+                                 : is_unlock
+                                     ? Unlock(handle_id, elements, check)
+                                     : Lock(handle_id, elements, std::move(wait_options), check);
+  if (!is_durable) return change;
   auto& durability = entry->durable->durability;
   if (durability.timeout() == 0) sequence = {};
   // Linux reports no lost lock, so from here on its handle has a backup even without a lease.
@@ -83,7 +88,8 @@ Task<Result<Version>> LockRequests::ChangeLocks(HandleId handle_id,
 
 Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
                                          std::span<const files::LockElement> elements,
-                                         std::optional<WaitOptions> wait_options) {
+                                         std::optional<WaitOptions> wait_options,
+                                         LeaseCheck check) {
   auto* const entry = handles_.FindEntry(handle_id);
   if (entry == nullptr) co_return Fail(Status::kFileClosed);
   if (entry->durable && entry->durable->durability.is_persistent() &&
@@ -120,9 +126,9 @@ Task<Result<Version>> LockRequests::Lock(HandleId handle_id,
   if (!version) handles_.AdjustLockCount(handle_id, -std::ssize(elements));
   if (wait_options) {
     StoreOutcome(wait_options->request_id, version);
-    co_return co_await TakeOutcome(wait_options->request_id);
+    co_return co_await TakeOutcome(wait_options->request_id, check);
   }
-  if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
+  if (!lease_.CanAnswerAtOnce(check)) co_await lease_.WaitUntilValid(check);
   co_return version;
 }
 
@@ -136,7 +142,7 @@ void LockRequests::StoreOutcome(RequestId request_id, Result<Version> outcome) {
   session_.change.NotifyAll();
 }
 
-Task<Result<Version>> LockRequests::TakeOutcome(RequestId request_id) {
+Task<Result<Version>> LockRequests::TakeOutcome(RequestId request_id, LeaseCheck check) {
   waiters_.at(request_id).has_request = true;
   if (!waiters_.at(request_id).outcome) {
     WaitQueue outcome_arrival(session_.environment.scheduler);
@@ -145,7 +151,7 @@ Task<Result<Version>> LockRequests::TakeOutcome(RequestId request_id) {
   }
   do {
     while (session_.is_quiesced) co_await session_.change.Wait();
-    if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
+    if (!lease_.CanAnswerAtOnce(check)) co_await lease_.WaitUntilValid(check);
   } while (session_.is_quiesced);
   const Result<Version> outcome = *waiters_.at(request_id).outcome;
   waiters_.erase(request_id);
@@ -155,7 +161,8 @@ Task<Result<Version>> LockRequests::TakeOutcome(RequestId request_id) {
 
 // Releases one range at a time, because the lock count depends on how many precede a failure.
 Task<Result<Version>> LockRequests::Unlock(HandleId handle_id,
-                                           std::span<const files::LockElement> elements) {
+                                           std::span<const files::LockElement> elements,
+                                           LeaseCheck check) {
   if (elements.size() > session_.limits.max_range_count) {
     co_return Fail(Status::kInsufficientResources);
   }
@@ -169,11 +176,13 @@ Task<Result<Version>> LockRequests::Unlock(HandleId handle_id,
     Result<Version> result;
     unlocking_ids_.push_back(handle_id);
     do {  // For the same reason, only the first range can be withdrawn.
-      result = co_await (is_disconnected
-                             ? files_.ChangeLocks(*durable->handle, {&element, 1})
-                             : operations_.CallOnHandle(handle_id, &files::FileService::ChangeLocks,
-                                                        {&element, 1}, nullptr));
+      result = co_await (is_disconnected ? files_.ChangeLocks(*durable->handle, {&element, 1})
+                                         : operations_.CallOnHandle<LeaseCheck::kPreliminary>(
+                                               handle_id, &files::FileService::ChangeLocks,
+                                               {&element, 1}, nullptr));
     } while (IsWithdrawn(result) && &element != elements.data());
+    if (!IsWithdrawn(result) && !is_disconnected && !lease_.CanAnswerAtOnce(check))
+      co_await lease_.WaitUntilValid(check);
     unlocking_ids_.erase(std::ranges::find(unlocking_ids_, handle_id));
     if (!result) co_return result;
     handles_.AdjustLockCount(handle_id, -1);

@@ -75,14 +75,15 @@ class LockRequests {
 
  private:
   Task<Result<Version>> Lock(HandleId handle_id, std::span<const files::LockElement> elements,
-                             std::optional<WaitOptions> wait_options);
+                             std::optional<WaitOptions> wait_options, membership::LeaseCheck check);
   void StoreOutcome(RequestId request_id, Result<Version> outcome);
-  // Removes the waiter once it has an outcome that this node may send.
-  Task<Result<Version>> TakeOutcome(RequestId request_id);
+  // Removes the waiter once it has an outcome, and the lease has passed `check`.
+  Task<Result<Version>> TakeOutcome(RequestId request_id, membership::LeaseCheck check);
   // Releases the lock of an imported request that nobody has repeated, if its handle stays open.
   Task<> UndoUnansweredGrant(RequestId request_id);
-  Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements);
-  // Updates the handle's backup before it returns.
+  Task<Result<Version>> Unlock(HandleId handle_id, std::span<const files::LockElement> elements,
+                               membership::LeaseCheck check);
+  // Updates the handle's backup, and then makes the final check of the lease.
   Task<Result<Version>> ChangeDurableLocks(std::shared_ptr<DurableHandle> handle,
                                            Task<Result<Version>> change,
                                            std::span<const files::LockElement> elements,

@@ -350,6 +350,34 @@ TEST_P(BudgetTest, CostEqualsTheTable) {
 INSTANTIATE_TEST_SUITE_P(, BudgetTest, testing::ValuesIn(kOperations),
                          [](const auto& parameter) { return parameter.param.name; });
 
+// On a virtual machine, each confirmation is a read from the storage.
+TEST(ConfirmationBudgetTest, RequestOnADurableHandleConfirmsTheLeaseOnce) {
+  Scenario scenario = CreateScenario();
+  scenario.node_options.membership.node_ids.resize(3);
+  scenario.node_options.membership.needs_lease_confirmations = true;
+  Simulation simulation;
+  IdleLink link;
+  Cluster cluster(simulation, std::move(scenario));
+  const std::string path = CreateSampleDirectory(simulation.GetVolume(), 0) + "/document.docx";
+  while (!cluster.IsHealthy()) simulation.RunFor(100ms);
+  simulation.RunFor(2s);
+  Daemon& daemon = *cluster.GetRunningDaemons().front();
+  AddOrdinaryUser(simulation, daemon.GetNode().GetSessionManager(), link);
+  Desktop desktop(simulation, daemon, kOrdinaryUser);
+  const auto count_confirmations = [&](absl::FunctionRef<void()> run_request) {
+    simulation.RunFor(100ms);
+    const std::uint64_t initial_count = cluster.SumCounters()["membership.lease_confirmation"];
+    run_request();
+    return cluster.SumCounters()["membership.lease_confirmation"] - initial_count;
+  };
+  Handle handle;
+  EXPECT_EQ(count_confirmations([&] { handle = desktop.Open(path, kEditorMode); }), 1);
+  EXPECT_EQ(count_confirmations([&] { desktop.Lock(handle, kLockRange); }), 1);
+  EXPECT_EQ(count_confirmations([&] { desktop.Unlock(handle, kLockRange); }), 1);
+  EXPECT_EQ(count_confirmations([&] { desktop.Close(handle); }), 1);
+  EXPECT_EQ(count_confirmations([&] { desktop.Stat(path); }), 1);
+}
+
 TEST(BudgetTableTest, HasOneRowForEachOperation) {
   std::vector<std::string> names;
   for (const auto& [name, cells] : ReadBudgets()) names.push_back(name);

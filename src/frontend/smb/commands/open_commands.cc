@@ -267,9 +267,13 @@ Task<Status> ExecuteClose(Exchange& exchange, CloseRequest request) {
   if (!exchange.chain.snapshot) co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
   CloseResponse response{};
   if ((request.flags & CloseRequest::kQueryAttributes) != 0) {
-    const auto info = co_await (exchange.chain.snapshot
-                                    ? exchange.QueryInfo()
-                                    : exchange.CallOnHandle(&files::FileService::QueryFinalInfo));
+    // Only a successful close returns this, after its own check of the lease.
+    sessions::FileOperations& operations = exchange.GetCoreSession().GetOperations();
+    const auto info =
+        co_await (exchange.chain.snapshot
+                      ? exchange.QueryInfo()
+                      : operations.CallOnHandle<membership::LeaseCheck::kPreliminary>(
+                            *exchange.chain.handle_id, &files::FileService::QueryFinalInfo));
     if (info) {
       response.flags = CloseRequest::kQueryAttributes;
       response.summary = SummarizeFile(*info);

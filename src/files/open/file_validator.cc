@@ -17,10 +17,33 @@ JobKey GetJobKey(const Location& location) {
 Task<Result<bool>> FileValidator::ValidateFile(const Tree& tree, OpenMode mode, Checks checks,
                                                Location& location) {
   if (tree.options.is_storage_exclusive) checks = {.name = checks.name};
-  const bool is_open = location.descriptor.IsOpen();
-  if (mode == OpenMode::kRead && !is_open && co_await TryShareDescriptor(tree, checks, location))
-    co_return false;
+  return mode == OpenMode::kRead && !location.descriptor.IsOpen()
+             ? OpenForReaders(tree, checks, location)
+             : OpenAndValidate(tree, mode, checks, location);
+}
 
+// Otherwise all readers that arrive during a file's first open would open it too, and FUSE can
+// serialize their lookups. A reader waits at most once, and then makes its own checks.
+Task<Result<bool>> FileValidator::OpenForReaders(const Tree& tree, Checks checks,
+                                                 Location& location) {
+  const records::RecordKey file = location.GetFileKey();
+  if (const auto pending = pending_opens_.find(file); pending != pending_opens_.end())
+    co_await pending->second.Wait();
+  if (co_await TryShareDescriptor(tree, checks, location)) co_return false;
+  // Only a stored security descriptor lets different users share the result.
+  if (tree.root->mount.info.is_local || !location.permissions.value().is_stored ||
+      pending_opens_.contains(file))
+    co_return co_await OpenAndValidate(tree, OpenMode::kRead, checks, location);
+  const auto pending = pending_opens_.try_emplace(file, environment_.scheduler).first;
+  const Result<bool> result = co_await OpenAndValidate(tree, OpenMode::kRead, checks, location);
+  pending->second.NotifyAll();
+  pending_opens_.erase(pending);
+  co_return result;
+}
+
+Task<Result<bool>> FileValidator::OpenAndValidate(const Tree& tree, OpenMode mode, Checks checks,
+                                                  Location& location) {
+  const bool is_open = location.descriptor.IsOpen();
   const KeySet expected_keys = reader_.GetExpectedKeys();
   const auto validate = [&](FileSystem& file_system) -> Result<bool> {
     const auto result =

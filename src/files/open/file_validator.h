@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <tuple>
 
 #include "effects/call_groups.h"
@@ -41,6 +42,9 @@ class FileValidator {
   using CheckKey =
       std::tuple<Descriptor, locking::NameHash, const access::SecurityDescriptor*, bool>;
 
+  Task<Result<bool>> OpenForReaders(const Tree& tree, Checks checks, Location& location);
+  Task<Result<bool>> OpenAndValidate(const Tree& tree, OpenMode mode, Checks checks,
+                                     Location& location);
   Task<bool> TryShareDescriptor(const Tree& tree, Checks checks, Location& location);
 
   Environment environment_;
@@ -49,6 +53,8 @@ class FileValidator {
   const EntryReader& reader_;
   SharedDescriptors& shared_descriptors_;
   CallGroups<CheckKey, Result<CheckResult>> shared_checks_;
+  // The files whose shared descriptor is being opened, and the readers that wait for it.
+  std::map<records::RecordKey, WaitQueue> pending_opens_;
 };
 
 }  // namespace godwit::files

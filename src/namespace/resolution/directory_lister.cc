@@ -7,6 +7,11 @@
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
+namespace {
+
+bool HasValue(const names::Entry& entry) { return entry.value.has_value(); }
+
+}  // namespace
 
 class DirectoryLister::PageReader {
  public:
@@ -96,6 +101,10 @@ Task<Status> DirectoryLister::PageReader::ListMatchingNames() {
       continue;
     }
 
+    const bool is_complete = query.key.empty() && !answer.next_key && options_.pattern == "*";
+    co_await owner_.reader_.PrefetchEntries(
+        tree_, directory_, std::ranges::count(answer.entries, false, HasValue),
+        is_complete ? std::optional(answer.entries.size()) : std::nullopt);
     if (answer.next_key && !answer.next_key->starts_with(prefix)) answer.next_key.reset();
     if (!is_continuation) page_.expiry_time = answer.scan_time + query.max_age;
     for (const names::Entry& entry : answer.entries) {

@@ -1,7 +1,9 @@
 #include "namespace/resolution/entry_reader.h"
 
 #include <algorithm>
+#include <array>
 
+#include "base/parse_integer.h"
 #include "effects/concurrent_tasks.h"
 #include "file_store/entry_jobs.h"
 #include "namespace/resolution/entry_claims.h"
@@ -186,9 +188,21 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
                                                               const Directory& directory,
                                                               const names::Entry& entry,
                                                               ReadOptions options) {
-  const names::Spellings& spellings = entry.spellings;
   const std::optional<EntryValue> expired_value = DecodeConfirmableValue(
       tree, entry, /*needs_permissions=*/true, options.needs_directory_times);
+  const auto read = [&] {
+    return ReadSpellings(tree, directory, entry.spellings, expired_value, options);
+  };
+  // An expired value holds only for the stamp of the answer that had it.
+  if (tree.root->mount.info.is_local || expired_value) co_return co_await read();
+  const std::array entries{&entry};
+  co_return co_await entry_reads_.Run(
+      MakeReadKey(tree, directory, entries, /*needs_permissions=*/true), read);
+}
+
+Task<Result<std::vector<StoredEntry>>> EntryReader::ReadSpellings(
+    const Tree& tree, const Directory& directory, const names::Spellings& spellings,
+    const std::optional<EntryValue>& expired_value, ReadOptions options) {
   const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
   if (!descriptor) co_return Fail(descriptor.error());
   ReadJob job{*tree.root, **descriptor, /*needs_permissions=*/true, scheduler_.GetTime()};
@@ -211,15 +225,21 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadEntry(const Tree& tree,
 Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
     const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
     bool needs_permissions) {
+  co_return co_await page_reads_.Run(MakeReadKey(tree, directory, entries, needs_permissions), [&] {
+    return ReadPage(tree, directory, entries, needs_permissions);
+  });
+}
+
+EntryReader::ReadKey EntryReader::MakeReadKey(const Tree& tree, const Directory& directory,
+                                              std::span<const names::Entry* const> entries,
+                                              bool needs_permissions) {
   std::string spellings;
   for (const names::Entry* entry : entries) {
     for (const std::string& name : entry->spellings) spellings.append(name).push_back('/');
     spellings.push_back('/');
   }
-  co_return co_await page_reads_.Run(
-      {tree.root.get(), directory.path, directory.metadata.inode, needs_permissions,
-       std::move(spellings)},
-      [&] { return ReadPage(tree, directory, entries, needs_permissions); });
+  return {tree.root.get(), directory.path, directory.metadata.inode, needs_permissions,
+          std::move(spellings)};
 }
 
 Task<EntryReader::Page> EntryReader::ReadPage(const Tree& tree, const Directory& directory,
@@ -299,9 +319,31 @@ Task<Result<std::vector<names::ScannedName>>> EntryReader::ScanDirectory(const T
     return ReadNames(file_system, tree.root->mount.info, **descriptor, scan_count);
   });
   if (!scanned) co_return Fail(ToDirectoryStatus(directory, scanned.error()));
-  const Status status = co_await ConfirmMountSession(storage_, *tree.root);
+  const Status status = co_await session_checks_.Run(
+      tree.root.get(), [&] { return ConfirmMountSession(storage_, *tree.root); });
   if (status != Status::kSuccess) co_return Fail(status);
   co_return *std::move(scanned);
+}
+
+// A CephFS client keeps the metadata that arrives with a directory's names, for as long as its
+// server has not revoked that. The reads that follow report any error.
+Task<> EntryReader::PrefetchEntries(const Tree& tree, const Directory& directory,
+                                    std::size_t needed_count,
+                                    std::optional<std::size_t> entry_count) {
+  // About so many entries of a scan cost the server as much as one lookup.
+  constexpr std::size_t kMaxEntriesPerNeededEntry = 32;
+  constexpr std::size_t kMinNeededCount = 4;
+  if (!IsCephfs(tree.root->mount.info) || needed_count < kMinNeededCount) co_return;
+  const auto descriptor = co_await descriptors_.AcquireDescriptor(tree, directory);
+  if (!descriptor) co_return;
+  co_await storage_.Run(GetJobKey(directory), [&](FileSystem& file_system) {
+    if (!entry_count) {
+      entry_count = ParseInteger<std::size_t>(
+          file_system.ReadExtendedAttribute(**descriptor, "", "ceph.dir.entries").value_or(""));
+    }
+    if (entry_count && *entry_count <= needed_count * kMaxEntriesPerNeededEntry)
+      std::ignore = file_system.ListDirectory(**descriptor);
+  });
 }
 
 // On CephFS, only the expiry reveals a change from a host whose clock is far behind. The cluster

@@ -41,7 +41,8 @@ class EntryReader {
         volumes_(volumes) {}
 
   // Returns those spellings of `entry` that exist, with their permissions. One call suffices if it
-  // confirms the entry's expired value.
+  // confirms the entry's expired value. Otherwise concurrent requests share their calls, and only
+  // the one that makes them gets `options.file`.
   Task<Result<std::vector<StoredEntry>>> ReadEntry(const Tree& tree, const Directory& directory,
                                                    const names::Entry& entry,
                                                    ReadOptions options = {});
@@ -52,6 +53,11 @@ class EntryReader {
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
       const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
       bool needs_permissions);
+
+  // Precedes ReadEntries for `needed_count` of the directory's `entry_count` entries. On CephFS it
+  // replaces their requests to the metadata server with one, unless the directory is much larger.
+  Task<> PrefetchEntries(const Tree& tree, const Directory& directory, std::size_t needed_count,
+                         std::optional<std::size_t> entry_count);
 
   // Gives the cached `entry` of a subdirectory its current times. Returns false, and leaves it as
   // it is, if more than its entries may have changed.
@@ -68,8 +74,13 @@ class EntryReader {
  private:
   using Page = Result<std::vector<std::vector<StoredEntry>>>;
   // The tree's root, the directory's path and inode number, `needs_permissions`, and all spellings.
-  using PageKey = std::tuple<const ShareRoot*, std::string, std::uint64_t, bool, std::string>;
+  using ReadKey = std::tuple<const ShareRoot*, std::string, std::uint64_t, bool, std::string>;
 
+  static ReadKey MakeReadKey(const Tree& tree, const Directory& directory,
+                             std::span<const names::Entry* const> entries, bool needs_permissions);
+  Task<Result<std::vector<StoredEntry>>> ReadSpellings(
+      const Tree& tree, const Directory& directory, const names::Spellings& spellings,
+      const std::optional<EntryValue>& expired_value, ReadOptions options);
   Task<Page> ReadPage(const Tree& tree, const Directory& directory,
                       std::span<const names::Entry* const> entries, bool needs_permissions);
   // Returns the expired value, if unchanged metadata would prove that all of it is unchanged.
@@ -85,7 +96,9 @@ class EntryReader {
   EntryDecoder& decoder_;
   DirectoryDescriptors& descriptors_;
   const VolumeCallbacks& volumes_;
-  CallGroups<PageKey, Page> page_reads_{scheduler_};
+  CallGroups<ReadKey, Result<std::vector<StoredEntry>>> entry_reads_{scheduler_};
+  CallGroups<ReadKey, Page> page_reads_{scheduler_};
+  CallGroups<const ShareRoot*, Status> session_checks_{scheduler_};
   KeySet latest_keys_ = 0;
   KeySet previous_keys_ = 0;
 };

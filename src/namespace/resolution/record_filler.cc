@@ -1,12 +1,21 @@
 #include "namespace/resolution/record_filler.h"
 
 #include "namespace/resolution/entry_claims.h"
+#include "volumes/mount_session.h"
 
 namespace godwit::files {
 namespace {
 
 // Beyond this the storage is too slow for the refreshes, and requests read what has expired.
 constexpr std::size_t kMaxPendingRefreshCount = 1024;
+
+// On CephFS a node's refreshes start together, so that their scans share ConfirmMountSession.
+Duration GetRefreshDelay(const std::weak_ptr<const ShareRoot>& weak_root, Duration interval,
+                         Time now) {
+  const std::shared_ptr<const ShareRoot> root = weak_root.lock();
+  if (!root || !IsCephfs(root->mount.info)) return interval;
+  return interval - now.time_since_epoch() % std::max(interval / 2, Duration(1));
+}
 
 }  // namespace
 
@@ -46,7 +55,10 @@ Task<Status> RecordFiller::ScanDirectory(const Tree& tree, const Directory& dire
 // After a failure the items expire, and the request that needs one gets the error.
 Task<> RecordFiller::RefreshPeriodically(Refresh refresh) {
   const Duration interval = names::RefreshState::GetInterval(refresh.query.max_age);
-  while (co_await RefreshOnce(refresh)) co_await SleepFor(environment_.scheduler, interval);
+  while (co_await RefreshOnce(refresh)) {
+    co_await SleepFor(environment_.scheduler,
+                      GetRefreshDelay(refresh.root, interval, environment_.scheduler.GetTime()));
+  }
   refreshed_records_.erase(refresh.query.directory.key);
 }
 

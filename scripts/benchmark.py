@@ -350,9 +350,17 @@ def run_ceph_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator
     with CephStorage(directory / "ceph", size_gib=CEPH_SIZE_GIB) as ceph:
         cluster = CephCluster(directory / "cluster", ceph, arguments.nodes, settings=arguments.set,
                               program_directory=arguments.server_directory)
+        taken_counts = collections.Counter[str]()
+
+        def take_call_counts() -> collections.Counter[str]:
+            counts: collections.Counter[str] = ceph.count_requests() - taken_counts
+            taken_counts.update(counts)
+            return counts
+
         try:
             cluster.start()
-            yield Cluster(cluster.config_path, cluster.share_directory)
+            yield Cluster(cluster.config_path, cluster.share_directory,
+                          take_call_counts=take_call_counts)
         finally:
             cluster.stop()
 

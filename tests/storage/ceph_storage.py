@@ -1,5 +1,6 @@
 """A real CephFS on this host, and a Godwit cluster with one ceph-fuse client per node."""
 
+import collections
 import contextlib
 import json
 import os
@@ -68,6 +69,13 @@ class CephStorage:
         """Returns the metadata server's requests that are older than `min_age` seconds."""
         requests = self._ask_mds("dump_ops_in_flight")["ops"]
         return [request for request in requests if request["age"] > min_age]
+
+    def count_requests(self):
+        """Returns the number of requests that the metadata server has answered, by kind."""
+        counters = self._ask_mds("perf", "dump")["mds_server"]
+        return collections.Counter({name.removeprefix("req_").removesuffix("_latency"):
+                                    counter["avgcount"] for name, counter in counters.items()
+                                    if name.startswith("req_")})
 
     def find_deadlock(self):
         """Describes a request that is blocked although each session's client runs, or returns None.

@@ -140,11 +140,15 @@ bool RequestScheduler::CanStart(UserQueue* user, RequestLoad load, Time now) {
          HasTurnQuota(*user, kUserTurnCost, now) && HasFreeSlot(*user, now);
 }
 
+bool RequestScheduler::HasArrivals() const {
+  return !logon_gates_.empty() || !reconnections_->gates_.empty() ||
+         reconnections_->slot_count_ >= kMinReconnectionTurnCost;
+}
+
 bool RequestScheduler::MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load,
                                  Time now) const {
   return now < gate.creation_time_ + kNewConnectionDuration && user != nullptr && !load.is_urgent &&
-         load.can_be_deferred &&
-         !(logon_gates_.empty() && reconnections_->gates_.empty() && deferred_gates_.empty());
+         load.can_be_deferred && (HasArrivals() || !deferred_gates_.empty());
 }
 
 bool RequestScheduler::AreOthersActive(const UserQueue& user, Time now) const {
@@ -253,7 +257,8 @@ void RequestScheduler::RunTurn() {
   StartUserFrames(now);
   StartReconnections(kTurnCost, now);
   StartFrames(logon_gates_, kTurnCost, now);
-  ReleaseDeferredFrames(kTurnCost - std::min(turn_cost_, kTurnCost), now);
+  // Short turns let the reconnections in progress take their next steps sooner.
+  if (!HasArrivals()) ReleaseDeferredFrames(kTurnCost - std::min(turn_cost_, kTurnCost), now);
   const bool has_ready_reconnection =
       !reconnections_->gates_.empty() && !reconnections_->timer_.IsPending();
   if (!urgent_gates_.empty() || has_ready_reconnection || !ready_users_.empty() ||

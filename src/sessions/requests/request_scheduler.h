@@ -204,6 +204,8 @@ class RequestScheduler {
   friend class UserQueue;
 
   bool CanStart(UserQueue* user, RequestLoad load, Time now);
+  // Returns true while logons or reconnections wait, or several of the latter are in progress.
+  bool HasArrivals() const;
   bool MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load, Time now) const;
   bool AreOthersActive(const UserQueue& user, Time now) const;
   std::size_t& GetTurnCost(UserQueue& user) const;

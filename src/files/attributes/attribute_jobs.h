@@ -20,14 +20,15 @@ class AttributeJobs {
         modifications_(modifications) {}
 
   // Returns `job(attributes)`, which is a SystemResult, from a Storage job on the handle's file.
-  // The caller holds a HandleTable::Call. ExtendedAttributes::Fetch describes the last two.
+  // The caller holds a HandleTable::Call. ExtendedAttributes::Fetch describes the next two.
   template <typename Job,
             typename Value = std::invoke_result_t<Job, ExtendedAttributes>::value_type>
   Task<Result<Value>> RunAttributeJob(Handle& handle, Job job, ExpectedKeys expected_keys = {},
-                                      ReadOrder order = ReadOrder::kAny) {
+                                      ReadOrder order = ReadOrder::kAny,
+                                      JobLength length = JobLength::kLong) {
     const auto pin = co_await descriptors_.AcquireDescriptor(handle);
     if (!pin) co_return Fail(pin.error());
-    auto result = co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+    auto result = co_await storage_.Run(GetJobKey(handle), length, [&](FileSystem& file_system) {
       return ExtendedAttributes::Fetch(file_system, *(*pin)->descriptor, expected_keys, order)
           .and_then(job);
     });
@@ -37,7 +38,8 @@ class AttributeJobs {
   // Without the attribute lock, `order` must be kMetadataFirst.
   Task<Result<FilePermissions>> ReadHandlePermissions(Handle& handle,
                                                       ReadOrder order = ReadOrder::kMetadataFirst) {
-    return RunAttributeJob(handle, ReadPermissions, {kNtaclKey, kAccessAclKey}, order);
+    return RunAttributeJob(handle, ReadPermissions, {kNtaclKey, kAccessAclKey}, order,
+                           JobLength::kShort);
   }
 
   // Commits the request, and runs a job that writes an attribute, which advances the file's change

@@ -63,11 +63,14 @@ void LeaseBreaker::CancelWaits(SessionId session, bool is_only_before_effect) {
   }
 }
 
-void LeaseBreaker::StartReadBreak(const RecordKey& key, const wire::OperationResult& result) {
+void LeaseBreaker::StartReadBreak(const RecordKey& key, const wire::OperationResult& result,
+                                  bool is_for_restoration) {
   if (result.caching_nodes().empty()) return;
   const std::uint64_t round_id = ++last_round_id_;
+  const Revocation revocation{
+      .revoked = Caching::kAll, .cause = Caching::kRead, .is_for_restoration = is_for_restoration};
   const std::shared_ptr<BreakRound> round =
-      SendRequests(round_id, key, {Caching::kAll, Caching::kRead}, DecodeCachingNodes(result));
+      SendRequests(round_id, key, revocation, DecodeCachingNodes(result));
   round->written_key = key;
   written_keys_.insert(key);
   CompleteNode(round_id, environment_.self.id);
@@ -78,6 +81,7 @@ void LeaseBreaker::HandleMessage(NodeId sender, const wire::RecordMessage& messa
     Revocation revocation{static_cast<Caching>(request.revoked()),
                           static_cast<Caching>(request.cause())};
     if (request.has_mode()) revocation.mode = DecodeShareMode(request.mode());
+    revocation.is_for_restoration = request.is_for_restoration();
     tasks_.Spawn(ServeRequest(sender, request.round_id(), Decode(request.key()), revocation));
   }
   for (const std::uint64_t round_id : message.completed_break_rounds()) {
@@ -104,6 +108,7 @@ std::shared_ptr<BreakRound> LeaseBreaker::SendRequests(std::uint64_t round_id, c
     request.set_round_id(round_id);
     request.set_revoked(ToInteger(revocation.revoked));
     request.set_cause(ToInteger(revocation.cause));
+    request.set_is_for_restoration(revocation.is_for_restoration);
     if (revocation.mode) EncodeShareMode(*revocation.mode, *request.mutable_mode());
     environment_.counters.Increment("leases.break_requests");
   }

@@ -56,7 +56,8 @@ class LeaseBreaker {
   Callback RegisterWait(BreakWait& wait);
 
   // Breaks read caching on the nodes that `result` names.
-  void StartReadBreak(const RecordKey& key, const wire::OperationResult& result);
+  void StartReadBreak(const RecordKey& key, const wire::OperationResult& result,
+                      bool is_for_restoration = false);
   // A write follows these breaks, up to the point where the origins have notified their clients.
   // Otherwise this node could die after the write, and before its request has left.
   bool HasReadBreak(const RecordKey& key) const { return written_keys_.contains(key); }

@@ -72,24 +72,6 @@ bool AwaitsReconnection(LeaseTable& table, const LeasedFile& file, const Revocat
   });
 }
 
-// A break would close the disconnected handles of a directory's lease. Instead, handle caching
-// stays until the reconnection, and shows each conflict. Returns false for any other lease.
-bool RetainOnlyHandleCaching(LeaseTable& table, LeaseEntry& entry) {
-  const LeaseState& state = entry.lease.GetState();
-  if (state.is_breaking || !HasAny(state.caching, Caching::kHandle) ||
-      !std::ranges::all_of(entry.handles, std::bind_front(&LeaseTable::IsDisconnected, &table))) {
-    return false;
-  }
-  entry.is_provisional = true;
-  table.ChangeLease(entry, [](FileLease& lease) {
-    LeaseState reduced = RemoveCaching(lease.GetState());
-    reduced.caching = Caching::kHandle;
-    lease = FileLease(reduced);
-    return std::nullopt;
-  });
-  return true;
-}
-
 }  // namespace
 
 bool MustRevoke(const LeaseEntry& entry, const Revocation& revocation) {
@@ -158,6 +140,10 @@ Task<> StartBreaks(LeaseTable& table, RecordKey key, Revocation revocation, bool
   bool has_notified = false;
   for (LeaseEntry& entry : file->leases) {
     if (!MustRevoke(entry, revocation)) continue;
+    if (revocation.is_for_restoration && !entry.lease.GetState().is_breaking &&
+        RetainOnlyHandleCaching(table, entry)) {
+      continue;
+    }
     has_notified |= !entry.lease.GetState().is_breaking;
     table.ChangeLease(entry, [&](FileLease& lease) { return lease.Revoke(revocation.revoked); });
   }
@@ -191,7 +177,8 @@ void BreakDirectoryLeases(LeaseTable& table, const RecordKey& key, LeaseTag spar
         !lease_key || MakeLeaseTag(*lease_key) == spared_lease) {
       continue;
     }
-    if (!is_change && RetainOnlyHandleCaching(table, entry)) continue;
+    if (!is_change && !entry.lease.GetState().is_breaking && RetainOnlyHandleCaching(table, entry))
+      continue;
     ++break_count;
     table.ChangeLease(entry, [](FileLease& lease) { return lease.Revoke(Caching::kAll); });
     ScheduleReadBreak(table, entry);
@@ -199,6 +186,23 @@ void BreakDirectoryLeases(LeaseTable& table, const RecordKey& key, LeaseTag spar
   if (is_change && break_count > 0)
     table.GetHistory().CountBreak(key, table.GetEnvironment().scheduler.GetTime(), break_count);
   table.UpdateFile(*directory);
+}
+
+bool RetainOnlyHandleCaching(LeaseTable& table, LeaseEntry& entry) {
+  const LeaseState& state = entry.lease.GetState();
+  if (!HasAny(state.caching, Caching::kHandle) || HasAny(state.caching, Caching::kWrite) ||
+      !std::ranges::all_of(entry.handles, std::bind_front(&LeaseTable::IsDisconnected, &table))) {
+    return false;
+  }
+  entry.is_provisional = true;
+  entry.last_break.reset();
+  table.ChangeLease(entry, [](FileLease& lease) {
+    LeaseState reduced = RemoveCaching(lease.GetState());
+    reduced.caching = Caching::kHandle;
+    lease = FileLease(reduced);
+    return std::nullopt;
+  });
+  return true;
 }
 
 void ScheduleReadBreak(LeaseTable& table, LeaseEntry& entry) {

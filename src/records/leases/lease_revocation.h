@@ -15,6 +15,8 @@ struct Revocation {
   std::optional<LeaseKey> own_key;
   locking::EntryId own_handle{};  // Its oplock is broken only if that has just read caching.
   bool is_for_oplocks = false;
+  // Its cause is a restored lock, which is no conflict with a disconnected handle.
+  bool is_for_restoration = false;
 };
 
 // Returns true if `revocation` takes something from the lease.
@@ -34,6 +36,9 @@ Task<> WaitForAcknowledgements(LeaseTable& table, RecordKey key, Revocation revo
 // lease counts towards IsContended.
 void BreakDirectoryLeases(LeaseTable& table, const RecordKey& key, LeaseTag spared_lease,
                           bool is_change);
+// A break would close the lease's disconnected handles. Instead, handle caching stays until their
+// reconnection, and shows each conflict. Returns false unless it has that, and no other handle.
+bool RetainOnlyHandleCaching(LeaseTable& table, LeaseEntry& entry);
 void ScheduleReadBreak(LeaseTable& table, LeaseEntry& entry);
 // At the source: sends a break of read caching that waits for the end of another break.
 void SendDeferredBreak(LeaseTable& table, const HandleClaim& handle);

@@ -14,6 +14,8 @@ void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::Orph
   message.set_remaining_enforcement((std::max(guard.enforcement_end, now) - now).count());
   message.set_remaining_lifetime((guard.expiry_time - now).count());
   message.set_backup(guard.backup);
+  message.set_caching_entry_id(ToInteger(guard.caching_entry_id));
+  message.set_restored_open_id(ToInteger(guard.restored_open_id));
   if (!guard.validation) return;
   wire::OrphanGuard::Validation& validation = *message.mutable_validation();
   validation.set_node(ToInteger(guard.validation->validator.id));
@@ -27,7 +29,9 @@ OrphanGuard Decode(const wire::OrphanGuard& message, Time now) {
                     .caching = static_cast<locking::Caching>(message.caching()),
                     .enforcement_end = now + Duration(message.remaining_enforcement()),
                     .expiry_time = now + Duration(message.remaining_lifetime()),
-                    .backup = message.backup()};
+                    .backup = message.backup(),
+                    .caching_entry_id = locking::EntryId{message.caching_entry_id()},
+                    .restored_open_id = locking::EntryId{message.restored_open_id()}};
   for (const auto& lock : message.locks()) guard.locks.push_back(Decode(lock).lock);
   if (message.has_validation()) {
     const wire::OrphanGuard::Validation& validation = message.validation();

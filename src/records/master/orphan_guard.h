@@ -33,6 +33,10 @@ struct OrphanGuard {
   Time expiry_time;
   std::string backup;  // Opaque. A guard without one is not replicated.
   std::optional<PendingValidation> validation;
+  // A bucket's move can drop the answer to a step of the restoration. Only its requester can repeat
+  // that step, with the same entry. Zero until that step has been executed.
+  locking::EntryId caching_entry_id{};
+  locking::EntryId restored_open_id{};
 };
 
 void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::OrphanGuard& message);

@@ -16,6 +16,8 @@ using locking::Caching;
 // Each expiry visits all guards.
 constexpr Duration kMinExpiryInterval = 50ms;
 constexpr std::size_t kHolderCount = 2;
+// For the delivery of a restoration's answer, or for a move and the repetition after that.
+constexpr Duration kRepetitionTimeout = 5s;
 
 locking::Scope GetRequestScope(const locking::RangeRequest& request) {
   locking::Scope scope;
@@ -28,6 +30,10 @@ bool IsOutdatedByOpen(locking::ShareMode mode, Caching caching, const wire::Oper
   const locking::Scope scope = GetScope(open);
   return open.open().is_replacing() || OrphanExclusion{mode}.HasConflict(scope) ||
          OrphanExclusion::ForCaching(caching & Caching::kWrite).HasConflict(scope);
+}
+
+bool CanUseEntry(locking::EntryId required_id, std::uint64_t id) {
+  return required_id == locking::EntryId{} || ToInteger(required_id) == id;
 }
 
 bool NeedsUnlink(const Record& record) {
@@ -88,9 +94,10 @@ void OrphanGuards::RemoveGuards(const RecordKey& key) {
 }
 
 bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
-  if (FindEntry(key, id) == nullptr) return copies_.Find(key, id) != nullptr;
-  ExamineGuard(key, id);
-  return FindEntry(key, id) != nullptr;
+  if (FindEntry(key, id) != nullptr) ExamineGuard(key, id);
+  const OrphanGuard* guard = FindEntry(key, id);
+  if (guard == nullptr) guard = copies_.Find(key, id);
+  return guard != nullptr && guard->restored_open_id == locking::EntryId{};
 }
 
 bool OrphanGuards::HasWriteCaching(const RecordKey& key) const {
@@ -136,23 +143,8 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
   Entries* const entries = ExamineRecord(key, record);
   if (operation.adopt().orphan_id() != 0)
     return RestoreHandle(key, record, entries, operation.adopt());
-  if (const auto& ids = operation.acquire_caching().orphan_ids(); !ids.empty()) {
-    const auto has_caching = [&](std::uint64_t id) {
-      return entries != nullptr && entries->contains(id) &&
-             ToInteger(entries->at(id).caching) == operation.acquire_caching().caching();
-    };
-    if (!std::ranges::all_of(ids, has_caching)) return MakeResult(Status::kSuccess);
-    wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
-    // The caching entry of the lease's new node shows each further conflict.
-    if (result.caching() == operation.acquire_caching().caching()) {
-      for (const std::uint64_t id : ids) entries->at(id).caching = Caching::kNone;
-      // Only one lease has write caching. Its other orphans can only join it on that node.
-      if (HasAny(static_cast<Caching>(result.caching()), Caching::kWrite)) {
-        for (auto& [id, entry] : *entries) entry.caching = Caching::kNone;
-      }
-    }
-    return result;
-  }
+  if (!operation.acquire_caching().orphan_ids().empty())
+    return RestoreCaching(key, record, entries, operation);
   if (entries == nullptr) return std::nullopt;
   // An open that waited here would keep the lease from moving to its node.
   if ((operation.has_open() || operation.has_probe()) && HasEnforcedConflict(*entries, operation)) {
@@ -185,6 +177,33 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
   return data_master_.ExecuteOperation(key, record, reduced);
 }
 
+wire::OperationResult OrphanGuards::RestoreCaching(const RecordKey& key, Record& record,
+                                                   Entries* entries,
+                                                   const wire::Operation& operation) {
+  const wire::Operation::Caching& request = operation.acquire_caching();
+  const auto has_caching = [&](std::uint64_t id) {
+    return entries != nullptr && entries->contains(id) &&
+           ToInteger(entries->at(id).caching) == request.caching() &&
+           CanUseEntry(entries->at(id).caching_entry_id, request.id());
+  };
+  if (!std::ranges::all_of(request.orphan_ids(), has_caching)) return MakeResult(Status::kSuccess);
+  wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
+  if (result.caching() != request.caching()) return result;
+  // Only one lease has write caching. Its other orphans can only join it on that node.
+  const auto caching = static_cast<Caching>(result.caching());
+  if (HasAny(caching, Caching::kWrite)) {
+    for (auto& [id, entry] : *entries) entry.caching = Caching::kNone;
+  }
+  // The caching entry shows each further conflict, so the guards keep this only for a repetition.
+  for (const std::uint64_t id : request.orphan_ids()) {
+    if (entries->at(id).caching_entry_id != locking::EntryId{})
+      environment_.counters.Increment("durable.repeated_lease_adoptions");
+    entries->at(id).caching = buckets_.CanValidateGuards() ? caching : Caching::kNone;
+    entries->at(id).caching_entry_id = locking::EntryId{request.id()};
+  }
+  return result;
+}
+
 wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& record,
                                                   Entries* entries,
                                                   const wire::Operation::Adopt& adopt) {
@@ -192,6 +211,7 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   std::vector<locking::RangeEntry> ranges = Decode(adopt.previous_ranges());
   // Both nodes of a move can die, and leave different backups.
   if (entries == nullptr || !entries->contains(adopt.orphan_id()) ||
+      !CanUseEntry(entries->at(adopt.orphan_id()).restored_open_id, ToInteger(open.id)) ||
       !std::ranges::equal(entries->at(adopt.orphan_id()).locks, ranges, {}, {},
                           &locking::RangeEntry::lock)) {
     return MakeResult(Status::kFileClosed);
@@ -208,6 +228,10 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   if (open.mode.access != Access::kNone)
     operation.mutable_open()->set_conflicting_caching(ToInteger(Caching::kWrite));
   wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
+  if (entries->at(adopt.orphan_id()).restored_open_id == open.id)
+    environment_.counters.Increment("durable.repeated_restorations");
+  if (Status{result.status()} == Status::kSuccess)
+    RetainRestoredGuard(key, entries->at(adopt.orphan_id()), open.id);
   // The waiters that this wakes are examined later, and find the locks below.
   RemoveGuard(key, adopt.orphan_id());
   if (Status{result.status()} != Status::kSuccess) return MakeResult(Status::kFileClosed);
@@ -225,6 +249,20 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
       result.add_caching_nodes(ToInteger(GetOrigin(entry.id)));
   }
   return result;
+}
+
+// It is not enforced, because its handle can have released its locks by the time of the move.
+void OrphanGuards::RetainRestoredGuard(const RecordKey& key, const OrphanGuard& guard,
+                                       locking::EntryId open_id) {
+  if (!buckets_.CanValidateGuards()) return;
+  const Time now = environment_.scheduler.GetTime();
+  while (!restored_guards_.empty() && restored_guards_.front().second.expiry_time <= now)
+    restored_guards_.pop_front();
+  restored_guards_.emplace_back(key, OrphanGuard{.id = guard.id,
+                                                 .mode = guard.mode,
+                                                 .locks = guard.locks,
+                                                 .expiry_time = now + kRepetitionTimeout,
+                                                 .restored_open_id = open_id});
 }
 
 void OrphanGuards::PrepareWaiter(const RecordKey& key, const locking::RangeRequest& waiter) {
@@ -288,7 +326,15 @@ void OrphanGuards::MoveGuards(const BucketMap::Change& change) {
       }
     }
     copies_.Clear();
+    restored_guards_.clear();
   }
+  std::erase_if(restored_guards_, [this](const auto& item) {
+    const auto& [key, guard] = item;
+    // The handle then becomes an orphan again, with a guard of its own.
+    if (!buckets_.IsMember(GetOrigin(guard.restored_open_id))) return true;
+    if (buckets_.HasJustMoved(key)) copies_.Add(key, guard);
+    return buckets_.HasJustMoved(key);
+  });
   for (auto file = files_.begin(); file != files_.end();) {
     auto& [key, entries] = *file;
     for (auto next = entries.begin(); next != entries.end();)
@@ -345,19 +391,27 @@ void OrphanGuards::MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard g
   reported.has_unvalidated_copies = reported.validation.has_value();
   if (!validator_.ValidateGuard(key, reported)) return;
   Entry* const existing = FindEntry(key, reported.id);
+  const auto is_restored = [](const Entry& entry) {
+    return entry.restored_open_id != locking::EntryId{};
+  };
   const bool replaces_existing =
-      existing != nullptr && existing->validation && !reported.validation;
+      existing != nullptr && (is_restored(*existing) != is_restored(reported)
+                                  ? is_restored(*existing)
+                                  : existing->validation && !reported.validation);
   if (replaces_existing) reported.holders = std::exchange(existing->holders, {});
   Entry& entry = existing != nullptr && !replaces_existing ? *existing : reported;
   AddHolder(entry, sender);
   // A copy that awaits its validation proves nothing for a guard that does not.
   if (reported.validation && !entry.validation) return;
+  if (reported.restored_open_id != entry.restored_open_id) return;
   entry.copied_nodes.push_back(sender);
   entry.has_unvalidated_copies |= reported.has_unvalidated_copies;
   if (&entry == existing) {
     // Only the previous master reports read caching.
-    if (entry.caching == Caching::kNone && !HasAny(reported.caching, Caching::kWrite))
+    if (entry.caching == Caching::kNone && !HasAny(reported.caching, Caching::kWrite)) {
       entry.caching = reported.caching;
+      entry.caching_entry_id = std::max(entry.caching_entry_id, reported.caching_entry_id);
+    }
     files_.at(key).summary.AddGuard(entry, entry.is_enforced);
     return ExamineGuard(key, entry.id);
   }
@@ -580,7 +634,9 @@ bool OrphanGuards::ApplyConflicts(Record& record, Entry& entry) {
   if (NeedsUnlink(record)) return true;
   if (OrphanExclusion::ForCaching(entry.caching).HasConflict(record)) {
     // The client's cached writes cannot be sent after another client has opened the file.
-    if (HasAny(entry.caching, Caching::kWrite)) return true;
+    // After the lease's adoption, the cause can be another handle of that lease.
+    if (HasAny(entry.caching, Caching::kWrite) && entry.caching_entry_id == locking::EntryId{})
+      return true;
     entry.caching = Caching::kNone;
   }
   // An incomplete table can still have the orphan's own locks, and grants or releases none.

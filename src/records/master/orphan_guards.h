@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <span>
@@ -69,7 +70,7 @@ class OrphanGuards {
   // These two do nothing if the guard has ended or moved.
   void EnforceGuard(const RecordKey& key, std::uint64_t id, Time enforcement_end);
   void RemoveGuard(const RecordKey& key, std::uint64_t id);
-  // Returns false if this node has neither the guard nor a copy.
+  // Returns false if this node has neither the guard nor a copy, or if the handle is restored.
   bool MayHaveGuard(const RecordKey& key, std::uint64_t id);
   // Returns true if the record is on this node, and has an entry with write caching.
   bool HasWriteCaching(const RecordKey& key) const;
@@ -156,6 +157,11 @@ class OrphanGuards {
   bool HasEnforcedConflict(Entries& entries, const wire::Operation& operation);
   wire::OperationResult RestoreHandle(const RecordKey& key, Record& record, Entries* entries,
                                       const wire::Operation::Adopt& adopt);
+  wire::OperationResult RestoreCaching(const RecordKey& key, Record& record, Entries* entries,
+                                       const wire::Operation& operation);
+  // Keeps the guard of a restored handle for the report of a move.
+  void RetainRestoredGuard(const RecordKey& key, const OrphanGuard& guard,
+                           locking::EntryId open_id);
   void ScheduleExpiry(Time time);
   void ExpireGuards();
 
@@ -171,6 +177,8 @@ class OrphanGuards {
   const BucketMap::Change* change_ = nullptr;  // During `handle_change_`.
   std::map<RecordKey, Entries> files_;         // Of this node's buckets.
   GuardCopies copies_;
+  // By expiry time. While their requester awaits its answer, its entries exclude each conflict.
+  std::deque<std::pair<RecordKey, OrphanGuard>> restored_guards_;
   GuardWithdrawals withdrawals_{claims_, buckets_, outbox_, data_master_};
   KeySweep copy_sweep_{environment_.scheduler, [this](const RecordKey& key) { SendCopies(key); }};
   Time next_expiry_time_ = Time::max();

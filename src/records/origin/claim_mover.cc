@@ -87,7 +87,7 @@ Task<Status> ClaimMover::Adopt(HandleClaim& handle) {
       co_await router_.Execute(key, std::move(operation), [&](const wire::OperationResult& result) {
         if (Status{result.status()} != Status::kSuccess) return;
         const bool is_restored = handle.transfer->orphan_id != 0;
-        if (is_restored) breaker_.StartReadBreak(key, result);
+        if (is_restored) breaker_.StartReadBreak(key, result, /*is_for_restoration=*/true);
         handle.StoreOpen(is_restored ? locking::LinkId{result.link()} : handle.open.link,
                          result.has_link_state(), GetVersion(result));
         if (result.has_link_state()) claims_.StoreLink(*handle.file, Decode(result.link_state()));

@@ -425,7 +425,12 @@ DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
 bool DurableTable::EndBreak(DurableHandle& handle) {
   const std::optional<records::LeaseState> lease = handle.GetLease();
   if (!lease || !lease->is_breaking) return true;
-  if (!SurvivesBreak(handle, environment_.serving_clock.GetTime())) {
+  // Only a change of its entries takes a directory's read caching, and that is no conflict.
+  records::LeaseEntry& entry = *handle.claim->lease;
+  if (handle.handle->is_directory && !HasAny(entry.lease.GetEnforcedCaching(), Caching::kRead)) {
+    if (!records::RetainOnlyHandleCaching(GetLeases(), entry)) return false;
+    GetLeases().UpdateFile(entry.file);
+  } else if (!SurvivesBreak(handle, environment_.serving_clock.GetTime())) {
     DiscardWithCause(handle.id, "durable.lost.break");
   } else if (HasAttachedSibling(handle)) {
     return false;

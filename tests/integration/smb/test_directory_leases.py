@@ -266,6 +266,24 @@ def test_disconnected_handle_outlasts_its_lease_until_a_conflict(start_cluster, 
     assert (restored.status, restored.caching) == (Status.SUCCESS, "")
 
 
+def test_handle_outlasts_an_unanswered_break_until_a_conflict(start_cluster, connect):
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "set", "data", "--storage-access", "exclusive")
+    client, handles = connect(cluster, 0), {}
+    for path in ("kept", "deleted"):
+        cluster.run_cli("mkdir", f"data/{path}")
+        handles[path] = client.open_durable(path, "RH", access="r", share="r", options=0x1)
+        cluster.run_cli("mkdir", f"data/{path}/new")
+        client.receive_break()
+    assert client.execute_request(Command.LOGOFF, struct.pack("<H2x", 4)).status == Status.SUCCESS
+    client = connect(cluster, 0)
+    assert client.open_leased("deleted", "", access="d", options=0x1).status == Status.SUCCESS
+    assert client.reconnect_handle("deleted", handles["deleted"]).status == (
+        Status.OBJECT_NAME_NOT_FOUND)
+    restored = client.reconnect_handle("kept", handles["kept"])
+    assert (restored.status, restored.caching) == (Status.SUCCESS, "")
+
+
 def test_end_of_exclusive_storage_access_applies_to_an_open_directory(start_cluster, connect):
     cluster = start_cluster(1)
     cluster.run_cli("share", "set", "data", "--storage-access", "exclusive", "--max-cache-age", 1)

@@ -137,6 +137,29 @@ def test_handles_survive_their_node(fresh_cluster, connect_leasing, failure):
         check_restored(client, path, handle)
 
 
+def test_reader_outlasts_the_restoration_of_a_lock_until_a_conflict(fresh_cluster, connect_leasing):
+    locker, reader = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 2)
+    locked_handles, handles = {}, {}
+    for path in ("kept", "deleted"):
+        locked_handles[path] = locker.open_durable(path, "RH")
+        assert locker.lock_range(locked_handles[path].file_id) == Status.SUCCESS
+        handles[path] = reader.open_durable(path, "RH", access="r", share="rw")
+        assert handles[path].caching == "RH"
+    assert reader.execute_request(Command.LOGOFF, struct.pack("<H2x", 4)).status == Status.SUCCESS
+    fresh_cluster.kill_node(1)
+    locker = connect_leasing(fresh_cluster, 0)
+    for path, handle in locked_handles.items():
+        restored = locker.reconnect_handle(path, handle)
+        # The write follows the restoration's break.
+        assert locker.write_data(restored.file_id, 0, b"written") == Status.SUCCESS
+    assert locker.open_leased("deleted", "", access="d").status == Status.SUCCESS
+    reader = connect_leasing(fresh_cluster, 2)
+    assert reader.reconnect_handle("deleted", handles["deleted"]).status == (
+        Status.OBJECT_NAME_NOT_FOUND)
+    restored = reader.reconnect_handle("kept", handles["kept"])
+    assert (restored.status, restored.caching) == (Status.SUCCESS, "")
+
+
 def test_request_that_needs_the_file_first_wins_after_a_crash(fresh_cluster, connect_leasing):
     old_client, other = connect_leasing(fresh_cluster, 0), connect_leasing(fresh_cluster, 2)
     handles = {path: open_and_lock(old_client, path) for path in PATHS}

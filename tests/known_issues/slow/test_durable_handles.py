@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
-from smb.leasing_client import DirectoryClient
 from smb.raw_client import Status
 
 pytestmark = known_issue
@@ -56,30 +55,3 @@ def test_handle_survives_a_crash_after_another_clients_rename(
     statuses = list_reconnection_statuses(fresh_cluster, connect_leasing, {"new": handle}, 1)
     with expect_failure():
         assert statuses == [Status.SUCCESS]
-
-
-def test_directory_handle_survives_an_unanswered_break(start_cluster, connect_smb, connect):
-    cluster = start_cluster(1)
-    session, client = connect(cluster), connect_smb(cluster, 0, DirectoryClient)
-    session.mkdir("data", "plans")
-    handle = client.open_durable("plans", "RH", access="r", disposition=1, options=0x1)
-    session.mkdir("data", "plans/new")
-    client.receive_break()
-    client = connect_smb(cluster, 0, DirectoryClient, previous_session_id=client.session_id)
-    status = client.reconnect_handle("plans", handle).status
-    with expect_failure():
-        assert status == Status.SUCCESS
-
-
-def test_reader_survives_the_restoration_of_a_lock(fresh_cluster, connect_leasing):
-    locker, reader = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 2)
-    locked_handle = locker.open_durable("file", "RH")
-    assert locker.lock_range(locked_handle.file_id) == Status.SUCCESS
-    handle = reader.open_durable("file", "RH", access="r")
-    time.sleep(BACKUP_DELAY)
-    reader.close()
-    assert list_reconnection_statuses(
-        fresh_cluster, connect_leasing, {"file": locked_handle}, 1) == [Status.SUCCESS]
-    status = connect_leasing(fresh_cluster, 2).reconnect_handle("file", handle).status
-    with expect_failure():
-        assert status == Status.SUCCESS

@@ -781,7 +781,7 @@ TEST_F(RestorationTest, ConflictsEndExactlyTheirGuardsOfASharedFile) {
   }
 }
 
-// An expected failure; see journal/bugs/join-during-restoration-loses-handle.md.
+// The join drops the answers to some steps of the restorations, which are then repeated.
 TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
   const auto crash_node = [this] {
     owner = nullptr;
@@ -791,24 +791,39 @@ TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
       documents.push_back(OpenDocument(index, {false, Caching::kAll}));
     cluster->simulation.RunFor(100ms);
     cluster->daemons[1]->Kill();
-    owner = cluster->Connect(2);
   };
   crash_node();
   ASSERT_TRUE(cluster->simulation.RunUntil([this] { return cluster->HasAdmitted(1); }, 30s));
   const Duration join_time = cluster->simulation.GetTime();
-  crash_node();  // The second run has the same schedule until its reconnections.
-  cluster->simulation.RunFor(join_time - 45ms - cluster->simulation.GetTime());
-  std::deque<Future<Result<sessions::OpenedFile>>> files;
-  for (const Document& document : documents) {
-    files.emplace_back(
-        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
-    cluster->simulation.RunFor(200us);
+  std::uint64_t lease_repetition_count = 0;
+  std::uint64_t repetition_count = 0;
+  for (int run = 0; run < 12; ++run) {
+    SCOPED_TRACE(run);
+    crash_node();  // It has the same schedule until its reconnections.
+    owner = cluster->Connect(run % 2 * 2);
+    cluster->simulation.RunFor(join_time - 30ms - run * 2ms - cluster->simulation.GetTime());
+    std::deque<Future<Result<sessions::OpenedFile>>> files;
+    for (const Document& document : documents) {
+      files.emplace_back(
+          owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+      cluster->simulation.RunFor(150us);
+    }
+    cluster->simulation.RunFor(1s);
+    for (auto& file : files) {
+      const auto restored = file.GetResult();
+      ASSERT_TRUE(restored);
+      EXPECT_EQ(restored->lease.value().caching, Caching::kAll);
+    }
+    lease_repetition_count += cluster->GetCount("durable.repeated_lease_adoptions");
+    repetition_count += cluster->GetCount("durable.repeated_restorations");
+    // The guards that have moved for a repetition restore nothing else.
+    for (const Document& document : std::span(documents).first(50)) {
+      ASSERT_EQ(RunTask(owner->GetCloser().Close(document.request.handle_id)), Status::kSuccess);
+      EXPECT_EQ(Reconnect(document), Status::kObjectNameNotFound);
+    }
   }
-  cluster->simulation.RunFor(1s);
-  const auto lost_count =
-      std::ranges::count_if(files, [](auto& file) { return !file.GetResult(); });
-  RecordProperty("lost_count", static_cast<int>(lost_count));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_GT(lease_repetition_count, 0);
+  EXPECT_GT(repetition_count, 0);
 }
 
 // The owner closes handles that deny writing, but its node crashes before it has the answers.

@@ -8,7 +8,11 @@
 **Cause.** The old master consumes the guard, or its caching. The requester has applied the move by then, so it drops the answer, and repeats the
 operation at the new master, which gets no such guard.
 
-**Open.** The old master could report a consumed guard until the requester confirms the restoration. That confirmation would then have to reach
-every later master, or the handle could be restored twice.
+**Fix.** Both steps can be repeated, but only with the same entry ID, so no confirmation is needed and no handle is restored twice.
+A guard keeps its caching after the lease's adoption, marked with the caching entry. The old master keeps a consumed guard for 5 s, marked with
+the open, and reports it if the bucket moves. Until the requester has the answer, its entries exclude each conflict.
 
-**Expected failure.** `RestorationTest.HandlesAreRestoredWhileTheirNodeRejoins`.
+**Limits.** The reported guard is not enforced, because the handle may have released its locks since: a conflicting request that overtakes
+the repetition still ends even a persistent handle. A master that fails reports nothing. It needs cluster version 5. The Spin models lack these rules.
+
+**Test.** `RestorationTest.HandlesAreRestoredWhileTheirNodeRejoins`, which counts the repetitions of both steps.

@@ -84,8 +84,12 @@ Task<Status> HandleSyncer::SyncAttributes(Handle& handle) {
   co_await permit.Acquire();
   auto location = co_await locator_.FindLink(handle, OpenMode::kRead);
   if (location) co_return co_await SyncAllWrites(handle, std::move(location->descriptor));
-  // A handle without data access does not prevent its file's deletion or replacement.
-  co_return location.error() == Status::kObjectNameNotFound ? Status::kSuccess : location.error();
+  // A handle without data access does not prevent its file's deletion. A daemon that does not run
+  // as root can change the times of a file that it may not open.
+  const Status status = location.error();
+  const bool is_impossible =
+      status == Status::kObjectNameNotFound || status == Status::kAccessDenied;
+  co_return is_impossible ? Status::kSuccess : status;
 }
 
 Task<> HandleSyncer::SyncAttributesBeforeMove(Handle& handle) {

@@ -9,7 +9,7 @@ namespace godwit {
 // because the task can have a Storage job that refers to the owner's state.
 class BackgroundTask {
  public:
-  explicit BackgroundTask(Scheduler& scheduler) : completion_(scheduler) {}
+  explicit BackgroundTask(Scheduler& scheduler) : scheduler_(scheduler), completion_(scheduler) {}
 
   // Runs `task` until its first suspension. It inherits no Interruption.
   void Start(Task<> task) { scope_.Spawn(RunTask(std::move(task))); }
@@ -19,12 +19,22 @@ class BackgroundTask {
     while (!scope_.IsEmpty()) co_await completion_.Wait();
   }
 
+  // The same for at most `timeout`. Returns false if a task is still running.
+  Task<bool> WaitForCompletion(Duration timeout) {
+    if (scope_.IsEmpty()) co_return true;
+    Timer timer(scheduler_);
+    timer.Start(timeout, [this] { completion_.NotifyAll(); });
+    while (!scope_.IsEmpty() && timer.IsPending()) co_await completion_.Wait();
+    co_return scope_.IsEmpty();
+  }
+
  private:
   Task<> RunTask(Task<> task) {
     co_await task;
     completion_.NotifyAll();
   }
 
+  Scheduler& scheduler_;
   WaitQueue completion_;
   TaskScope scope_;
 };

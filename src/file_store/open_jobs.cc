@@ -44,17 +44,19 @@ Status PrepareOverwrite(FileSystem& file_system, const Tree& tree, const OpenOpt
   return Status::kSuccess;
 }
 
-Status RemoveContent(FileSystem& file_system, const Tree& tree, Location& location) {
+Status RemoveContent(FileSystem& file_system, const Tree& tree, bool has_streams,
+                     Location& location) {
   const Descriptor file = *location.descriptor;
   if (HasSetIdBit(*location.metadata)) file_system.SetCredentials(tree.options.credentials);
   const SystemResult<> truncated = file_system.TruncateFile(file, 0);
   file_system.SetCredentials(std::nullopt);
+  const auto remove_streams = [&]() -> SystemResult<> {
+    if (!has_streams) return {};
+    return ExtendedAttributes::List(file_system, file, "", *location.metadata)
+        .and_then(RemoveAllStreams);
+  };
   const auto emptied =
-      truncated
-          .and_then(
-              [&] { return ExtendedAttributes::List(file_system, file, "", *location.metadata); })
-          .and_then(RemoveAllStreams)
-          .and_then([&] { return file_system.GetMetadata(file); });
+      truncated.and_then(remove_streams).and_then([&] { return file_system.GetMetadata(file); });
   if (emptied) location.metadata = *emptied;
   // Any other error would deny that the file has been emptied.
   return truncated && !emptied ? Status::kUnexpectedIoError : ToStatus(emptied);

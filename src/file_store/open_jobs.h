@@ -12,7 +12,8 @@ namespace godwit::files {
 // These three change the open file of `location`, and update its metadata and attributes.
 Status PrepareOverwrite(FileSystem& file_system, const Tree& tree, const OpenOptions& options,
                         Location& location);
-Status RemoveContent(FileSystem& file_system, const Tree& tree, Location& location);
+Status RemoveContent(FileSystem& file_system, const Tree& tree, bool has_streams,
+                     Location& location);
 void StoreCreationTime(FileSystem& file_system, Location& location);
 
 // Returns the file's metadata and attributes after `update`. Storage without extended attributes

@@ -450,8 +450,10 @@ bool TryPrepareNewPermissions(FileSystem& file_system, Descriptor file,
                               const FileMetadata& metadata, bool has_inherited_acl,
                               const FilePermissions& permissions) {
   const PosixPermissions& posix = permissions.posix;
-  if (!permissions.enforces_posix || posix.uid != metadata.uid || posix.gid != metadata.gid ||
-      posix.special_bits != 0 || posix.default_acl) {
+  if (!permissions.enforces_posix || posix.special_bits != 0 || posix.default_acl) return false;
+  // The daemon creates a file as itself if the kernel does not know of the user's right.
+  if ((posix.uid != metadata.uid || posix.gid != metadata.gid) &&
+      !file_system.SetOwner(file, posix.uid, posix.gid)) {
     return false;
   }
   const auto attributes =
@@ -481,6 +483,11 @@ bool HasSameDescriptor(FileSystem& file_system, Descriptor file, const FileMetad
 
 bool HasSamePosixPermissions(FileSystem& file_system, Descriptor file, const FileMetadata& metadata,
                              const FilePermissions& permissions) {
+  // The value of an expected ACL also shows whether it exists. Only a directory has another.
+  if (permissions.posix.acl.mask && !IsDirectory(metadata)) {
+    return ReadPosixPermissions(ExtendedAttributes::AssumeKeys(
+               file_system, file, metadata, {kAccessAclKey})) == permissions.posix;
+  }
   return ExtendedAttributes::List(file_system, file, "", metadata).and_then(ReadPosixPermissions) ==
          permissions.posix;
 }

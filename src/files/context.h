@@ -261,7 +261,7 @@ struct Context {
       {environment, locks, entry_locks, budget, handles, locator, handle_closer}};
   NameRecovery name_recovery{
       {environment, options.cluster_directory, poll, intent_log, gate, replayer, link_names}};
-  NamingJobRunner naming_jobs{{storage, locks, intent_log, closer, resolver, lost_writes,
+  NamingJobRunner naming_jobs{{storage, locks, intent_log, budget, closer, resolver, lost_writes,
                                descriptors, tunnels, removed_entries, moves, name_recovery}};
   LinkRenamer renamer{{environment, transactions,   retries,          pinner,  directory_locks,
                        budget,      closer,         handles,          volumes, lost_writes,

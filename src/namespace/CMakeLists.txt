@@ -21,6 +21,7 @@ godwit_add_library(namespace
     resolution/nested_volumes.cc
     resolution/outer_directories.cc
     resolution/path_cache.cc
+    resolution/path_check.cc
     resolution/path_pinner.cc
     resolution/path_resolver.cc
     resolution/record_filler.cc

@@ -85,6 +85,21 @@ def test_loss_that_the_close_of_a_reader_receives_fails_the_writer(network_share
     assert_close_of_reader_fails_writer(*network_share, connect, "cad")
 
 
+def test_close_after_a_flush_awaits_no_call_and_passes_a_loss_on(network_share, connect):
+    cluster, storage = network_share
+    saver = connect(cluster, 0).open("cad", "file", "rw", "rwd", "create")
+    writer = connect(cluster, 0).open("cad", "file", "rw", "rwd")
+    saver.write(0, b"one")
+    saver.flush()
+    writer.write(3, b"two")
+    with storage.add_rule(
+        "flush", path="cad/file", error=errno.EIO, block=True, max_count=1
+    ) as rule:
+        saver.close()
+        rule.wait_until_blocked()
+    assert get_status_name(writer.close) == "UNEXPECTED_IO_ERROR"
+
+
 def test_loss_is_reported_only_when_every_node_knows_it(network_share, connect):
     cluster, storage = network_share
     first, second = (connect(cluster, node_id).open("cad", "file", "rw", "rwd", "open_if")

@@ -1,6 +1,5 @@
 #include "files/open/existing_file_opener.h"
 
-#include "effects/background_task.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/creation_jobs.h"
@@ -64,33 +63,22 @@ class ExistingFileOpener::Open {
     attempt_.options.access = *access;
     if (HasAny(*access, kModifyingAccess) || IsTruncating(options.disposition) ||
         options.can_modify_stream) {
-      path_check_.Start(VerifyPath(location_.parent.CopyAddress()));
+      attempt_.path_check.Start(location_.parent);
     }
     if (AccessesData(GetOpenMode(GetInitialAccess(options))) && !IsDirectory(*location_.metadata) &&
-        !tree_.options.is_storage_exclusive &&
-        owner_.resolver_.NeedsPrefetch(tree_, location_.parent)) {
-      path_check_.Start(owner_.resolver_.PrefetchDirectory(tree_, location_.parent.CopyAddress()));
+        !tree_.options.is_storage_exclusive) {
+      attempt_.path_check.PrefetchDirectory(location_.parent);
     }
     auto result = co_await OpenFile();
     // A refusal counts only if the file still has the path.
-    const Status status = co_await WaitForPathCheck();
+    const Status status = co_await attempt_.path_check.GetStatus();
     if (status != Status::kSuccess) co_return Fail(status);
-    if (result && options.is_for_one_request) result->handle->path_check_time = path_check_time_;
+    if (result && options.is_for_one_request)
+      result->handle->path_check_time = attempt_.path_check.GetStartTime();
     co_return result;
   }
 
  private:
-  Task<> VerifyPath(Directory parent) {
-    path_check_time_ = owner_.environment_.scheduler.GetTime();
-    path_status_ = co_await owner_.resolver_.VerifyDirectory(tree_, parent);
-  }
-
-  // Precedes the open's first change, and its success.
-  Task<Status> WaitForPathCheck() {
-    co_await path_check_.WaitForCompletion();
-    co_return path_status_;
-  }
-
   Task<Result<OpenResult>> OpenFile() {
     const OpenOptions& options = attempt_.options;
     if (IsDirectory(*location_.metadata) && HasAny(options.access, AccessMask::kReadData)) {
@@ -298,7 +286,7 @@ class ExistingFileOpener::Open {
           owner_.locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));
     if (!attribute_lock) co_return attribute_lock.error();
     Status status = co_await VerifyFile(handle);
-    if (status == Status::kSuccess) status = co_await WaitForPathCheck();
+    if (status == Status::kSuccess) status = co_await attempt_.path_check.GetStatus();
     if (status == Status::kSuccess && may_complete && IsRepeatedCreation())
       status = co_await CompleteCreation(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
@@ -323,7 +311,8 @@ class ExistingFileOpener::Open {
         status = ToStatus(CacheOwners::PrepareTruncation(file_system, *location_.descriptor,
                                                          attempt_.options.lease));
       }
-      return status == Status::kSuccess ? RemoveContent(file_system, tree_, location_) : status;
+      if (status != Status::kSuccess) return status;
+      return RemoveContent(file_system, tree_, /*has_streams=*/!stream_names_.empty(), location_);
     });
   }
 
@@ -436,10 +425,6 @@ class ExistingFileOpener::Open {
   // If that rename is undone, the file has never had the requested name.
   bool was_name_tentative_ = false;
   std::vector<std::string> stream_names_;  // Of the streams that an overwrite removes.
-  // It overlaps the record's grant and the file's validation.
-  BackgroundTask path_check_{owner_.environment_.scheduler};
-  Time path_check_time_ = Time::min();
-  Status path_status_ = Status::kSuccess;
 };
 
 Task<Result<OpenResult>> ExistingFileOpener::OpenExistingFile(OpenAttempt& attempt,

@@ -21,6 +21,7 @@
 #include "namespace/resolution/path_pinner.h"
 #include "namespace/resolution/path_resolver.h"
 #include "namespace/transactions/attempt_sequence.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -44,6 +45,7 @@ class FileOpener::NameStep {
     // Such an open expects an absent name, which it would look up again under the lock.
     const bool skips_last_name =
         attempt_.options.disposition == Disposition::kCreate && attempt_.attempts.IsFirstAttempt();
+    if (!skips_last_name && ChecksPathEarly()) co_await StartPathCheck();
     Status status = co_await ResolvePath({.skips_last_name = skips_last_name});
     if (status == Status::kSuccess && NeedsNameLock()) status = co_await LockAndResolveName();
     // A direct change that allows the open counts at once. That costs only denied opens a call.
@@ -52,6 +54,23 @@ class FileOpener::NameStep {
   }
 
  private:
+  // Returns true if the open needs the check of its path whether or not the name exists.
+  bool ChecksPathEarly() const {
+    const OpenOptions& options = attempt_.options;
+    return CanCreate(options.disposition) && !attempt_.tree.root->mount.info.is_local &&
+           HasAny(GetInitialAccess(options), locking::Access::kWrite) &&
+           attempt_.attempts.IsFirstAttempt();
+  }
+
+  // The check then overlaps both the lookup of the name and the request for its lock.
+  Task<> StartPathCheck() {
+    const auto entry =
+        co_await owner_.resolver_.ResolvePath(attempt_.tree, path_, {.skips_last_name = true});
+    if (!entry) co_return;
+    attempt_.path_check.Start(entry->parent);
+    attempt_.path_check.PrefetchDirectory(entry->parent);
+  }
+
   Task<Status> ResolvePath(ResolveOptions options = {}) {
     const bool is_locked = attempt_.creation || attempt_.name_lock.IsHeld();
     options.mode = GetMode();
@@ -113,8 +132,9 @@ class FileOpener::NameStep {
     }
     const auto created_name = owner_.created_names_.insert(location.GetNameKey());
     const absl::Cleanup cleanup = [&] { owner_.created_names_.erase(created_name); };
-    attempt_.creation.emplace(owner_.transactions_, attempt_.tree,
-                              NameTransaction::Entries{.target = &location});
+    attempt_.creation.emplace(
+        owner_.transactions_, attempt_.tree,
+        NameTransaction::Entries{.target = &location, .path_check = &attempt_.path_check});
     Status status = co_await attempt_.creation->Acquire();
     if (status == Status::kSuccess) status = co_await ResolvePath();
     if (status != Status::kSuccess || !location.metadata) co_return status;
@@ -203,6 +223,7 @@ Task<Result<OpenResult>> FileOpener::Open(const Tree& tree, std::string_view pat
           {environment_.scheduler, budget_, resolver_, handles_, descriptors_, handle_closer_},
           attempts, tree, options);
       result = co_await RunAttempt(attempt, *normalized_path, access_limit);
+      if (!result) std::ignore = co_await attempt.path_check.GetStatus();
     }
     if (!result && result.error() == Status::kAccessDenied &&
         HasAny(options.access, AccessMask::kMaximumAllowed) &&

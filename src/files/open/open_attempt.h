@@ -3,6 +3,7 @@
 #include "file_store/descriptor_budget.h"
 #include "file_store/location.h"
 #include "files/handles/handle.h"
+#include "namespace/resolution/path_check.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "namespace/transactions/name_transaction.h"
 
@@ -31,6 +32,7 @@ struct OpenAttempt {
         tree(caller),
         options(open_options),
         start_time(services.scheduler.GetTime()),
+        path_check(services.scheduler, services.resolver, tree),
         permit(
             services.budget, Location::kDescriptorCount, [this] { return GetJobKey(); },
             [this] { location.CloseDescriptors(); }) {}
@@ -55,6 +57,7 @@ struct OpenAttempt {
   const Tree& tree;
   OpenOptions options;  // Its access becomes the granted one.
   Time start_time;
+  PathCheck path_check;
   Location location;
   records::LeaseRequest lease_request;  // That of `options`, as it applies to the file.
   DescriptorBudget::Permit permit;

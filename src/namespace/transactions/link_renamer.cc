@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "effects/background_task.h"
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
 #include "file_store/client_paths.h"
@@ -52,14 +53,14 @@ class LinkRenamer::Attempt {
         request_(request) {}
 
   Task<Status> Run() {
-    Status status = co_await SyncSource();
-    if (status == Status::kSuccess) status = co_await ChangeNames();
+    Status status = co_await SyncAndChangeNames();
     if (new_link_handle_ != nullptr)
       std::ignore = co_await services_.handle_closer.Close(*new_link_handle_);
     // Without a hidden link, the target's inode number is free, and a new file may be waiting for
     // its record.
     if (target_handle_ != nullptr && !hidden_name_) co_await CloseTarget();
-    if (status == Status::kSuccess) status = co_await SyncNames();
+    co_await name_sync_.WaitForCompletion();
+    if (status == Status::kSuccess) status = co_await CompleteNameSync();
     use_lock_ = {};
     if (target_handle_ != nullptr) {
       co_await RecycleTarget();
@@ -75,6 +76,8 @@ class LinkRenamer::Attempt {
   }
 
  private:
+  static constexpr Duration kMaxLockedSyncWait = 10ms;
+
   // An incremental backup does not have the new path. An error would deny that the names changed.
   Task<> MarkForArchiving() {
     if (!IsArchived(ToFileInfo(*source_.metadata, source_.attributes.value()))) co_return;
@@ -85,7 +88,7 @@ class LinkRenamer::Attempt {
                                                                 notification::Filter::kAttributes);
   }
 
-  Task<Status> SyncNames() {
+  Task<> SyncNames() {
     // The new name comes first, so that a power loss leaves at least one.
     SystemResult<> synced = co_await services_.directory_syncer.SyncNames(target_.parent);
     if (synced && !request_.is_hard_link && !HasOneParent()) {
@@ -93,6 +96,12 @@ class LinkRenamer::Attempt {
       // The old directory may have been deleted since, and its entry is then no longer needed.
       if (!synced && IsRemovalError(synced.error())) synced = {};
     }
+    synced_names_ = synced;
+  }
+
+  Task<Status> CompleteNameSync() {
+    if (!synced_names_) co_await SyncNames();  // The file has had the name already.
+    const SystemResult<> synced = *synced_names_;
     // Another call of the handle may have changed the name again since the sync began.
     if (synced && !request_.is_hard_link && handle_.call_count == 1) handle_.is_name_durable = true;
     // A repeated sync could succeed without storing the name, so a later flush must fail too.
@@ -103,20 +112,48 @@ class LinkRenamer::Attempt {
   }
 
   // The data must be durable before the name is, whichever handle wrote it.
-  Task<Status> SyncSource() {
+  Task<Status> SyncAndChangeNames() {
     // A sync covers the whole file, so the handle's own makes another one needless.
     const bool is_dirty = handle_.cached_descriptor && handle_.cached_descriptor->IsDirty() &&
                           !handle_.cached_descriptor->is_syncing;
-    const Status status = co_await services_.descriptors.SyncWrites(handle_);
+    Status status = co_await services_.descriptors.SyncWrites(handle_);
     if (status != Status::kSuccess) co_return status;
-    bool needs_sync = !is_dirty && !handle_.is_special_file;
+    const bool needs_sync = !is_dirty && !handle_.is_special_file;
     const auto names =
         GetCandidateNames(handle_, services_.transactions.locks.FindLinkState(*handle_.claim));
     source_ = MakeEntryAddress(tree_.options.file_system_id, names.front());
-    if (!needs_sync && names.size() == 1 && attempts_.IsFirstAttempt()) {
-      if (!IsSourceReachable()) co_return GetUnreachableStatus();
-      co_return services_.lost_writes.GetStatus(GetFileKey(handle_));
+    const bool knows_source = names.size() == 1 && attempts_.IsFirstAttempt();
+    if (knows_source && needs_sync && !handle_.is_directory && IsReachable(source_) &&
+        !tree_.root->mount.info.is_local) {
+      co_return co_await ChangeNamesDuringSync();
     }
+    if (needs_sync || !knows_source) {
+      status = co_await SyncSource(needs_sync, source_);
+    } else {
+      status = IsReachable(source_) ? services_.lost_writes.GetStatus(GetFileKey(handle_))
+                                    : GetUnreachableStatus();
+    }
+    co_return status == Status::kSuccess ? co_await ChangeNames() : status;
+  }
+
+  // The sync overlaps the locking and reading of the entries. A blocked file must not keep those
+  // locks, so after kMaxLockedSyncWait they are released until the sync has completed.
+  Task<Status> ChangeNamesDuringSync() {
+    Location source{.path = source_.path, .parent = source_.parent.CopyAddress()};
+    const auto sync_source = [&]() -> Task<> {
+      source_sync_status_ = co_await SyncSource(/*needs_sync=*/true, source);
+    };
+    source_sync_.Start(sync_source().WithInterruption(co_await GetInterruption()));
+    const Status status = co_await ChangeNames();
+    co_await source_sync_.WaitForCompletion();
+    if (source_sync_status_ != Status::kSuccess) co_return source_sync_status_;
+    if (!is_source_sync_slow_) co_return status;
+    source_ = std::move(source);
+    co_return co_await ChangeNames();
+  }
+
+  // Sets `address` to that of the source.
+  Task<Status> SyncSource(bool needs_sync, Location& address) {
     DescriptorBudget::Permit permit(services_.budget, Location::kDescriptorCount,
                                     GetJobKey(handle_));
     co_await permit.Acquire();
@@ -132,8 +169,8 @@ class LinkRenamer::Attempt {
     if (!source) co_return source.error();
     // A replacement that has removed the name can still restore it, until it releases its lock.
     if (!IsInternalName(GetLastName(source->parent.path)))
-      source_ = {.path = source->path, .parent = source->parent.CopyAddress()};
-    if (!IsSourceReachable()) co_return GetUnreachableStatus();
+      address = {.path = source->path, .parent = source->parent.CopyAddress()};
+    if (!IsReachable(address)) co_return GetUnreachableStatus();
     if (!needs_sync) co_return services_.lost_writes.GetStatus(GetFileKey(handle_));
     co_return co_await services_.syncer.SyncAllWrites(handle_, std::move(source->descriptor));
   }
@@ -167,6 +204,10 @@ class LinkRenamer::Attempt {
     if (status == Status::kSuccess)
       status = attempts_.HandleRecordStatus(
           co_await services_.stream_deleter.CheckNoStreamIsDeleted(handle_, source_));
+    if (status == Status::kSuccess) {
+      is_source_sync_slow_ = !co_await source_sync_.WaitForCompletion(kMaxLockedSyncWait);
+      status = is_source_sync_slow_ ? Status::kRetry : source_sync_status_;
+    }
     if (status == Status::kSuccess) {
       status = attempts_.CheckRecovery(
           {GetFileKey(handle_), (target_.metadata ? target_ : source_).GetFileKey()});
@@ -221,7 +262,7 @@ class LinkRenamer::Attempt {
   Task<Status> ReadEntries() {
     Status status =
         co_await transaction_->ReadSource(handle_, /*uses_cache=*/attempts_.IsFirstAttempt());
-    if (!IsSourceReachable()) co_return GetUnreachableStatus();
+    if (!IsReachable(source_)) co_return GetUnreachableStatus();
     if (status == Status::kSuccess)
       status = co_await transaction_->ReadTarget(request_.path, {.follows_last_link = false});
     if (status != Status::kSuccess) co_return status;
@@ -385,7 +426,8 @@ class LinkRenamer::Attempt {
                   .is_hard_link = request_.is_hard_link,
                   .is_replacing = IsReplacing(),
                   .can_replace = request_.can_replace && !handle_.is_directory,
-                  .source_permissions = source_permissions_};
+                  .source_permissions = source_permissions_,
+                  .on_change = [this] { name_sync_.Start(SyncNames()); }};
     if (request_.resolved != nullptr)
       request_.resolved->new_path =
           ToClientPath(tree_, GetNewPath().substr(tree_.root->path.size()));
@@ -426,9 +468,9 @@ class LinkRenamer::Attempt {
   }
 
   // False after a rename out of this share, through an enclosing one, and after a replacement.
-  bool IsSourceReachable() const {
-    return IsBelow(source_.path, tree_.root->path) &&
-           !IsInternalName(GetLastName(GetParentPath(source_.path)));
+  bool IsReachable(const Location& source) const {
+    return IsBelow(source.path, tree_.root->path) &&
+           !IsInternalName(GetLastName(GetParentPath(source.path)));
   }
 
   Status GetUnreachableStatus() const {
@@ -456,6 +498,11 @@ class LinkRenamer::Attempt {
   bool has_intent_ = false;      // See NamingJob.
   std::optional<locking::LinkName> hidden_name_;
   std::optional<FilePermissions> source_permissions_;
+  Status source_sync_status_ = Status::kSuccess;
+  bool is_source_sync_slow_ = false;
+  std::optional<SystemResult<>> synced_names_;
+  BackgroundTask source_sync_{services_.environment.scheduler};
+  BackgroundTask name_sync_{services_.environment.scheduler};
 };
 
 Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {

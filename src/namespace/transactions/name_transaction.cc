@@ -5,6 +5,7 @@
 #include "effects/interruption.h"
 #include "file_store/entry_jobs.h"
 #include "files/handles/link_locator.h"
+#include "namespace/resolution/path_check.h"
 #include "namespace/transactions/attempt_sequence.h"
 #include "volumes/share_roots.h"
 
@@ -53,10 +54,11 @@ Task<Status> NameTransaction::Acquire() {
   co_return Status::kSuccess;
 }
 
-// A request can use any comparison that began after its arrival. After a long wait it makes
-// another.
 Task<Status> NameTransaction::VerifyDirectory(const Directory& directory) {
-  constexpr Duration kMaxPathCheckAge = 100ms;
+  if (entries_.path_check != nullptr) {
+    entries_.path_check->Start(directory);
+    co_return co_await entries_.path_check->GetStatus();
+  }
   const Handle* const handle = entries_.handle;
   if (handle != nullptr &&
       handle->path_check_time > services_.scheduler.GetTime() - kMaxPathCheckAge &&

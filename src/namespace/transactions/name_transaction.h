@@ -14,6 +14,7 @@ namespace godwit::files {
 
 class AttemptSequence;
 class LinkLocator;
+class PathCheck;
 
 // Returns the status of the open with which Windows accesses the directory of a rename or hard
 // link. With `wait`, a conflict first breaks the handles that a client only caches.
@@ -44,6 +45,7 @@ class NameTransaction {
     const Handle* handle = nullptr;  // Of the source.
     bool is_hard_link = false;
     records::LeaseTag spared_lease{};
+    PathCheck* path_check = nullptr;  // Of a creation's open, which can have started it.
   };
 
   NameTransaction(const Services& services, const Tree& tree, Entries entries)

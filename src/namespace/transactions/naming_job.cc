@@ -205,9 +205,9 @@ SystemResult<> ChangeEntries(FileSystem& file_system, NamingJob& job) {
 
 // Stores the job's creation time, which may fail, and returns `value` with what has changed. It
 // opens `file` if it needs a descriptor.
-std::optional<EntryValue> CompleteEntry(FileSystem& file_system, const NamingJob& job,
-                                        std::optional<Descriptor>& file,
-                                        std::optional<EntryValue> value) {
+std::optional<EntryValue> UpdateValue(FileSystem& file_system, const NamingJob& job,
+                                      std::optional<Descriptor>& file,
+                                      std::optional<EntryValue> value) {
   const EntryName entry{*job.target.parent.descriptor, job.new_name};
   const FileIdentity identity = GetIdentity(*job.source.metadata);
   if (!job.creation_time) {
@@ -229,6 +229,11 @@ std::optional<EntryValue> CompleteEntry(FileSystem& file_system, const NamingJob
   return value;
 }
 
+void CloseSource(FileSystem& file_system, NamingJob& job) {
+  if (const auto file = std::exchange(job.source_file, std::nullopt))
+    std::ignore = file_system.CloseFile(*file);
+}
+
 }  // namespace
 
 std::string NamingJob::GetUnlinkedTargetPath() const {
@@ -244,14 +249,11 @@ bool NamingJob::NeedsIntent(bool splits_renames) const {
 }
 
 SystemResult<> NamingJob::Run(FileSystem& file_system, std::optional<EntryValue>& value) {
-  std::optional<Descriptor> file;
-  const absl::Cleanup cleanup = [&] {
-    if (file) std::ignore = file_system.CloseFile(*file);
-  };
+  absl::Cleanup cleanup = [&] { CloseSource(file_system, *this); };
   // The descriptor saves FUSE the lookup of the new name. A job with an intent can unlink the
   // source, which must then not be open; see RenamesOpenFiles.
   const bool keeps_source = tree.root->is_on_fuse && !has_intent && (value || creation_time);
-  const auto change_time = VerifyEntries(file_system, *this, keeps_source ? &file : nullptr);
+  const auto change_time = VerifyEntries(file_system, *this, keeps_source ? &source_file : nullptr);
   if (!change_time) return Fail(change_time.error());
   const auto change_entries = [&] { return ChangeEntries(file_system, *this); };
   // RenameAmongProjects recognizes a rename within a directory by one descriptor of that.
@@ -266,8 +268,13 @@ SystemResult<> NamingJob::Run(FileSystem& file_system, std::optional<EntryValue>
   if (value && value->metadata.change_time != *change_time) value.reset();
   // It also hides one that has overlapped the rename.
   if (value) value->has_unchecked_permissions = true;
-  value = CompleteEntry(file_system, *this, file, std::move(value));
+  if (value || creation_time) std::move(cleanup).Cancel();
   return {};
+}
+
+void NamingJob::CompleteEntry(FileSystem& file_system, std::optional<EntryValue>& value) {
+  value = UpdateValue(file_system, *this, source_file, std::move(value));
+  CloseSource(file_system, *this);
 }
 
 }  // namespace godwit::files

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/function.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/entry_value.h"
 #include "file_store/location.h"
@@ -14,9 +15,12 @@ namespace godwit::files {
 // the user's permissions.
 struct NamingJob {
   // Fails with file_exists or a removal error only if nothing has changed. That happens if a
-  // program that bypasses the cluster has changed either entry. A success makes `value`, which is
-  // the source's, that of the new entry, or resets it.
+  // program that bypasses the cluster has changed either entry. `value` is the source's, which
+  // it resets if the storage contradicts it.
   SystemResult<> Run(FileSystem& file_system, std::optional<EntryValue>& value);
+  // Follows each successful Run, unless it has neither `value` nor `creation_time`. Stores that
+  // time, and makes `value` that of the new entry, or resets it.
+  void CompleteEntry(FileSystem& file_system, std::optional<EntryValue>& value);
 
   bool CanRemoveTargetFirst() const {
     return unlinks_target_first || (is_replacing && IsNfs(tree.root->mount.info));
@@ -41,8 +45,10 @@ struct NamingJob {
   // Where the target's handles will find its content, if it has any.
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
-  std::optional<FileTime> creation_time;  // From the TunnelCache. Run ignores its errors.
+  std::optional<FileTime> creation_time;  // From the TunnelCache. Its errors are ignored.
   bool has_intent = false;  // Once the job has ended, NameRecovery must then complete it.
+  // Runs on the loop as soon as the names have their final state, so that their sync can start.
+  Callback on_change;
 
   // Set by Run if it changed nothing because the storage cannot give the target that path.
   bool is_hidden_link_refused = false;
@@ -51,6 +57,7 @@ struct NamingJob {
   bool lacks_intent = false;
   // Set by Run; see WriteDurablePermissions.
   SystemResult<> sync_result;
+  std::optional<Descriptor> source_file;  // From Run until CompleteEntry.
 };
 
 }  // namespace godwit::files

@@ -2,6 +2,7 @@
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/descriptor_budget.h"
 #include "file_store/save_permissions.h"
 #include "files/descriptors/descriptor_cache.h"
 #include "files/io/lost_writes.h"
@@ -54,14 +55,30 @@ Task<records::ScopedLock> NamingJobRunner::CloseDescriptorsOfRemovedName(const N
   co_return suspension;
 }
 
+// The calls of CompleteEntry overlap the sync of the names.
+Task<SystemResult<>> NamingJobRunner::RunWithoutIntent(JobKey key, NamingJob& job,
+                                                       std::optional<EntryValue>& value) {
+  DescriptorBudget::Permit permit(services_.budget, 1, key);  // For the job's `source_file`.
+  co_await permit.Acquire();
+  const SystemResult<> changed = co_await services_.storage.Run(
+      key, JobLength::kShort, [&](FileSystem& file_system) { return job.Run(file_system, value); });
+  if (!changed) co_return changed;
+  job.on_change();
+  if (value || job.creation_time) {
+    co_await services_.storage.Run(key, JobLength::kShort, [&](FileSystem& file_system) {
+      job.CompleteEntry(file_system, value);
+    });
+  }
+  co_return changed;
+}
+
 // Runs `job`, under an intent if it takes several calls, and updates `value`. An intent that it
 // cannot end goes to NameRecovery.
 Task<SystemResult<>> NamingJobRunner::RunWithIntent(JobKey key, NamingJob& job,
                                                     std::optional<EntryValue>& value) {
-  const auto run_job = [&](FileSystem& file_system) { return job.Run(file_system, value); };
   const std::uint32_t volume = job.tree.options.file_system_id;
   if (!job.NeedsIntent(volumes_with_split_renames_.contains(volume))) {
-    const SystemResult<> changed = co_await services_.storage.Run(key, JobLength::kShort, run_job);
+    const SystemResult<> changed = co_await RunWithoutIntent(key, job, value);
     if (!job.lacks_intent || changed == Fail(std::errc::io_error)) co_return changed;
     volumes_with_split_renames_.insert(volume);
   }
@@ -73,10 +90,14 @@ Task<SystemResult<>> NamingJobRunner::RunWithIntent(JobKey key, NamingJob& job,
   if (!appended)
     co_return ToStatus(appended) == Status::kDiskFull ? appended : Fail(std::errc::io_error);
   job.has_intent = true;
+  const auto run_job = [&](FileSystem& file_system) {
+    return job.Run(file_system, value).map([&] { job.CompleteEntry(file_system, value); });
+  };
   const SystemResult<> changed = co_await services_.storage.Run(key, JobLength::kShort, run_job);
   if (changed != Fail(std::errc::io_error))
     job.has_intent = !co_await services_.intent_log.EndOwnIntent(intent.id);
   if (job.has_intent) co_await services_.name_recovery.RequestPass(&intent);
+  if (changed) job.on_change();
   co_return changed;
 }
 

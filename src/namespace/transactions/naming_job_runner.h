@@ -11,6 +11,7 @@ class IntentLog;
 
 namespace godwit::files {
 
+class DescriptorBudget;
 class DescriptorCache;
 class LostWrites;
 class MoveCounter;
@@ -27,6 +28,7 @@ class NamingJobRunner {
     Storage& storage;
     records::LockService& locks;
     intent_log::IntentLog& intent_log;
+    DescriptorBudget& budget;
     DescriptorCloser& closer;
     PathResolver& resolver;
     LostWrites& lost_writes;
@@ -46,6 +48,8 @@ class NamingJobRunner {
   Task<Status> PlanJob(NamingJob& job);
   Task<records::ScopedLock> CloseDescriptorsOfRemovedName(const NamingJob& job);
   Task<SystemResult<>> RunJob(Handle& handle, NamingJob& job, std::optional<EntryValue>& value);
+  Task<SystemResult<>> RunWithoutIntent(JobKey key, NamingJob& job,
+                                        std::optional<EntryValue>& value);
   Task<SystemResult<>> RunWithIntent(JobKey key, NamingJob& job, std::optional<EntryValue>& value);
 
   Services services_;

@@ -20,6 +20,7 @@ godwit_add_test(files
     names_test.cc
     network_storage_test.cc
     open_test.cc
+    overlapped_calls_test.cc
     path_snapshot_test.cc
     permissions_test.cc
     recycle_bin_test.cc

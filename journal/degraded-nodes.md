@@ -15,7 +15,7 @@ because every false verdict cost its clients' locks. The remedy must be so cheap
 
 `tests/model/takeover.pml` checks this with `DEGRADATION=1`, and `InterleavingTest` changes the state between any two events. The model has two changes per run, so only the latter and a scripted test reach the case in which all present nodes are degraded.
 
-A degraded node is not suspected. It has no bucket to lose, and each return would freeze those that it ranks first for until its marker arrives. If it fails, a conflicting request waits for its eviction, as it would for its bounds.
+A degraded node is not suspected. It has no bucket to lose, and each return would freeze those that it ranks first for until its marker arrives. If it fails, a conflicting request waits for its eviction, as it would for its bounds. It [gets no record](bugs/requests-wait-for-unrelated-silent-node.md), because every request for that would wait.
 A takeover from another node still needs its marker, and a persistent transaction its acknowledgement.
 
 ## Who decides

@@ -46,3 +46,25 @@ suspect may never learn of it, and restore its copy after the origin's death.
 The suspect then hears of its absence from any surviving member. If none survives, it cannot tell a bypass from a simultaneous crash of all others, and
 must discard its backups. A handle is promised to survive any three failures, so a cluster of three or four nodes cannot bypass.
 The price for larger ones is that the only survivor of four or more simultaneous failures restores nothing; it used to restore the handles whose backups it had.
+
+**Its own gain**, in one run each: the desktops that wait for the death fell from 1,326 to 726, and those with a file that the silent node had not used from 304 to 1.
+
+## Bounds of claims and holds
+
+A moved directory's record was provisional until the silent master's death, because that master could have a claim of its own in it. It cached no value and gave no hold, so each
+path through one directory in six read the storage again, and each listing scanned twice. At the death these records were cleared, just before the backlog and the reconnections needed them.
+
+A master already has its witness confirm each request of its own client. It now registers the directory with that confirmation, and other claims enter the bounds as locks do.
+
+| Option | Verdict |
+|---|---|
+| Derive the claims from the bounds of files and entry locks | No new state, but it relies on every claim having an open or a lock, which nothing enforces |
+| A bound per entry | A listing or a scan would have to enumerate the bounds, whose keys are hashes |
+| **A bound per directory** | Chosen. The directories high in the tree, which every path passes, rarely have a claim |
+| Ending the registration with its last claim | A message for each release. It ends up to 0.5 s later instead |
+
+Bounds must not grow, so a node that is absent or not yet active gets no claim and no hold.
+
+**Its own gain**, in one pair of runs on a busy host: storage calls per request over the 12 s around the pause fell from 4.08 to 3.27, and the survivors' p50 during the outage from 59 to 36 ms.
+
+Holds are bounded in the same way. That lets a directory be deleted while its parent's master is silent, unless that has a hold in the parent.

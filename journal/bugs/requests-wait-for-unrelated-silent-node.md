@@ -1,18 +1,16 @@
-# Requests wait 3 s for a silent node without a conflict
+# Requests waited 3 s for a silent node without a conflict
 
 **Found by** an independent test (a model) of failovers.
 
-**Symptom.** A silent node delayed a durable handle's locks. It delays a directory's deletion, and if degraded also compatible opens, for
+**Symptom.** A silent node delayed a durable handle's locks and a directory's deletion, and if degraded also compatible opens, for
 3 s instead of 0.3 s.
 
-**Cause.** A durable handle's lock awaits its backup, which can be on that node. A degraded node never counts as absent, but still
-gets records, so their recall waits for its eviction. The deletion's wait was not traced; it probably recalls that node's cached
-names.
+| Request | Cause | Fix | Test |
+|---|---|---|---|
+| A durable handle's lock | It awaited a backup on that node | Among five or more members, the origin [bypasses](../silent-node-at-peak.md#bypassing-a-suspected-nodes-backups) that node | `BackupBypassTest` |
+| A directory's deletion | The parent's new master did not know whether the silent one had the directory in a cached path | [Bounds name the parents](../silent-node-at-peak.md#bounds-of-claims-and-holds) in which a node has a hold | `BoundedUseTest` |
+| A compatible open | A degraded node never counts as absent, so the recall of a record from it waited for its eviction | No record migrates to it, and those that it has are recalled | `ReaderDoesNotWaitForAReaderOfADegradedNode` |
 
-**Fix.** An origin [bypasses](../silent-node-at-peak.md#bypassing-a-suspected-nodes-backups) the backups of a suspected node. The test is `BackupBypassTest`.
+**Cost.** A degraded node's remaining clients pay a round trip for operations on their private files, until they get a delegation or are drained.
 
-**Open.** The others.
-
-**Expected failures.**
-`test_directory_deletion_does_not_wait_for_a_drained_node`, `test_reader_does_not_wait_for_a_reader_of_a_degraded_node`,
-`test_reader_does_not_wait_for_a_silent_reader`.
+**Limit.** In a cluster of three or four nodes, a lock still awaits its backups until the eviction. The journal entry above shows why it must.

@@ -152,6 +152,7 @@ void RecordManager::Thaw() {
 void RecordManager::ActivatePresence(Epoch epoch, const Presence& presence) {
   buckets_.ActivatePresence(epoch, presence);
   registrations_.HandleActivation();
+  location_master_.RecallFromDegradedNodes();
   location_master_.ResumeAllWork();
   guards_.HandleProgress();
 }

@@ -27,6 +27,8 @@
 #define RECALLING_CLAIM_OMITS_ONE_MARKER 13
 #define CLAIM_NOT_REGISTERED 14
 #define CLAIM_NOT_BOUNDED 15
+#define HOLD_NOT_REGISTERED 16
+#define HOLD_NOT_BOUNDED 17
 #ifndef MUTATION
 #define MUTATION 0
 #endif
@@ -58,7 +60,7 @@
 
 mtype = { IDLE, ASKING, READING, STORING, CLAIMING, CHANGING, RELEASING };
 mtype = { LOOK_UP, STORE, CLAIM, RESTORE, RELEASE, RELEASE_HOLD, MARKER,
-          ANSWER, HELD_ANSWER, GRANT, RECALL, PING, REGISTERING_PING, PONG };
+          ANSWER, HELD_ANSWER, GRANT, RECALL, PING, CLAIM_PING, HOLD_PING, PONG };
 
 chan links[NODE_COUNT * NODE_COUNT] = [6] of { mtype, bit, byte };
 
@@ -76,14 +78,18 @@ byte awaited_pongs[NODE_COUNT];
  * the nodes since whose latest lookup no claim has begun or ended. */
 byte value[2], claims[2], sole_claims[2], waiting_claims[2], holders[2], unchanged_for[2];
 byte missing_markers = ALL_NODES, deferred_claims;
-/* The bounds: the nodes that may have a claim, as each witness knows them, and from the markers. */
-byte registered_claims[NODE_COUNT], bounded_claims;
+/* The bounds: the nodes that may have a claim, and above those the nodes that may have a hold. Each
+ * witness knows those of the first master, and each marker carries what its sender knows. */
+byte registrations[NODE_COUNT], bounds;
+#define AS_HOLDS(nodes) ((nodes) << NODE_COUNT)
+#define FIRST_MASTERS_BOUNDS ((MUTATION == CLAIM_NOT_BOUNDED -> 0 : claims[0]) | \
+  (MUTATION == HOLD_NOT_BOUNDED -> 0 : AS_HOLDS(holders[0])))
 
 #define IS_PROVISIONAL (self == 1 && MUTATION != PROVISIONAL_RECORD_CACHES && \
-  ((missing_markers & (missing_markers - 1)) != 0 || (missing_markers & bounded_claims) != 0))
+  ((missing_markers & (missing_markers - 1)) != 0 || (missing_markers & bounds) != 0))
 #define ALLOWS_CLAIMS (self == 0 || missing_markers == 0 || MUTATION == CLAIM_BEFORE_MARKERS || \
   ((missing_markers & (missing_markers - 1)) == 0 && \
-   (!HOLDS || MUTATION == RECALLING_CLAIM_OMITS_ONE_MARKER)))
+   ((AS_HOLDS(missing_markers) & bounds) == 0 || MUTATION == RECALLING_CLAIM_OMITS_ONE_MARKER)))
 
 /* A master has either neighbor confirm its generation. */
 inline send_request(kind) {
@@ -97,7 +103,9 @@ inline send_request(kind) {
     select_peer();
     if
     :: state[self] == CLAIMING && self == 0 && MUTATION != CLAIM_NOT_REGISTERED ->
-      SEND(peer, REGISTERING_PING, awaited_pongs[self])
+      SEND(peer, CLAIM_PING, awaited_pongs[self])
+    :: state[self] == ASKING && self == 0 && HOLDS && MUTATION != HOLD_NOT_REGISTERED ->
+      SEND(peer, HOLD_PING, awaited_pongs[self])
     :: else -> SEND(peer, PING, awaited_pongs[self])
     fi
   :: else
@@ -127,7 +135,7 @@ inline apply_move() {
       is_recalled[self] = false; send_request(LOOK_UP)
     :: else
     fi;
-    SEND(1, MARKER, (self == 0 && MUTATION != CLAIM_NOT_BOUNDED -> claims[0] : registered_claims[self]))
+    SEND(1, MARKER, (self == 0 -> FIRST_MASTERS_BOUNDS : registrations[self]))
   :: else
   fi
 }
@@ -202,7 +210,7 @@ inline handle_request() {
   :: kind == RELEASE_HOLD -> holders[self] = holders[self] & ~BIT(sender)
   :: kind == MARKER ->
     missing_markers = missing_markers & ~BIT(sender);
-    bounded_claims = (bounded_claims | argument) & missing_markers;
+    bounds = (bounds | argument) & (missing_markers | AS_HOLDS(missing_markers));
     unchanged_for[self] = 0
   fi;
   advance_claims()
@@ -215,8 +223,9 @@ inline handle_message() {
   fi;
   if
   :: kind == PING -> SEND(sender, PONG, argument)
-  :: kind == REGISTERING_PING ->
-    registered_claims[self] = (has_moved[self] -> registered_claims[self] : BIT(sender));
+  :: kind == CLAIM_PING || kind == HOLD_PING ->
+    registrations[self] = registrations[self] |
+                          (has_moved[self] -> 0 : (kind == CLAIM_PING -> BIT(0) : AS_HOLDS(BIT(0))));
     SEND(sender, PONG, argument)
   :: kind == PONG -> awaited_pongs[self] = (argument == awaited_pongs[self] -> 0 : awaited_pongs[self])
   :: kind == ANSWER || kind == HELD_ANSWER || kind == GRANT ->

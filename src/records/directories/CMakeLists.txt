@@ -1,7 +1,7 @@
 godwit_add_library(directory_records
   SOURCES
-    claim_registrar.cc
     directory_master.cc
+    directory_registrar.cc
     directory_store.cc
     entry_table.cc
     lock_client.cc

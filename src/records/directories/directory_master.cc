@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "base/check.h"
-#include "records/directories/lock_scope.h"
 #include "records/directories/version_ids.h"
 
 namespace godwit::names {
@@ -32,7 +31,7 @@ DirectoryMaster::DirectoryMaster(Environment environment, Storage& storage,
       recovery_(recovery),
       outbox_(outbox),
       store_(environment, storage, max_byte_count),
-      queries_(environment, store_, outbox, match_pattern),
+      queries_(environment, buckets_, store_, outbox, match_pattern),
       locks_(environment.counters, buckets_, records.GetBounds(), recovery, outbox,
              {[this](const records::RecordKey& key) {
                 return CanAddClaim(key, /*recalls_holds=*/false);
@@ -110,10 +109,10 @@ DirectoryRecord& DirectoryMaster::PrepareRecord(const DirectoryId& directory) {
   if (record == nullptr) {
     record = &store_.CreateRecord(directory);
     record->epoch = buckets_.GetEpoch();
-    record->is_provisional = MayHaveUnknownClaim(directory.key);
+    record->is_provisional = MayHaveUnknownUse(directory.key, DirectoryUse::kClaim);
   }
   // A scan of a provisional record can have overlapped a claim that this node did not know.
-  if (record->is_provisional && !MayHaveUnknownClaim(directory.key)) {
+  if (record->is_provisional && !MayHaveUnknownUse(directory.key, DirectoryUse::kClaim)) {
     record->is_provisional = false;
     record->ClearEntries(store_.TakeStamp());
   }
@@ -130,28 +129,30 @@ const recovery::Takeover* DirectoryMaster::FindTakeover(const records::RecordKey
   return recovery_.FindTakeover(std::max(buckets_.GetMoveEpoch(key), peer_loss_epoch_));
 }
 
-bool DirectoryMaster::MayHaveUnknownClaim(const records::RecordKey& key) const {
+bool DirectoryMaster::MayHaveUnknownUse(const records::RecordKey& key, DirectoryUse use) const {
   const recovery::Takeover* takeover = FindTakeover(key);
   if (takeover == nullptr) return false;
-  // Nodes of 0.4.0 add no claim to the bounds.
+  // Nodes of 0.4.0 add neither kind to the bounds.
   if (!takeover->IsServed() || !takeover->unbounded_nodes.empty() ||
       recovery_.FindTakeover(peer_loss_epoch_) != nullptr ||
       buckets_.GetView().cluster_version < cluster_log::kRelease05Version) {
     return true;
   }
   return std::ranges::any_of(takeover->awaited_nodes, [&](NodeId node) {
-    return records_.GetBounds().FindScope(node, MakeClaimScopeKey(key)) != nullptr;
+    return records_.GetBounds().FindScope(node, MakeUseKey(key, use)) != nullptr;
   });
 }
 
 void DirectoryMaster::AddBounds(const DirectoryRecord& record, bool has_moved) {
   if (!has_moved && !buckets_.HasAbsentNode()) return;
+  absl::btree_set<std::pair<NodeId, DirectoryUse>> uses;
   for (const auto& [key, users] : record.users) {
-    for (const ClaimState& claim : users.claims) {
-      if (has_moved || !buckets_.IsPresent(claim.origin))
-        records_.GetBounds().AddScope(claim.origin, MakeClaimScopeKey(record.id.key),
-                                      MakeClaimScope());
-    }
+    for (const ClaimState& claim : users.claims) uses.emplace(claim.origin, DirectoryUse::kClaim);
+    for (const NodeId holder : users.holders) uses.emplace(holder, DirectoryUse::kHold);
+  }
+  for (const auto& [node, use] : uses) {
+    if (has_moved || !buckets_.IsPresent(node))
+      records_.GetBounds().AddScope(node, MakeUseKey(record.id.key, use), MakeUseScope());
   }
 }
 
@@ -163,7 +164,8 @@ bool DirectoryMaster::CanAddClaim(const records::RecordKey& key, bool recalls_ho
   if (takeover == nullptr) return true;
   const auto lease_count = std::ranges::count_if(
       takeover->awaited_nodes, [this](NodeId node) { return !buckets_.HasLeaseEnded(node); });
-  return lease_count == 0 || (lease_count == 1 && !recalls_holds &&
+  const bool may_miss_holder = recalls_holds && MayHaveUnknownUse(key, DirectoryUse::kHold);
+  return lease_count == 0 || (lease_count == 1 && !may_miss_holder &&
                               (takeover->awaited_nodes.size() == 1 || takeover->IsServed()));
 }
 

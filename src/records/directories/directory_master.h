@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "records/directories/lock_scope.h"
 #include "records/directories/lock_server.h"
 #include "records/directories/query_server.h"
 
@@ -31,8 +32,8 @@ class DirectoryMaster {
   DirectoryRecord& PrepareRecord(const DirectoryId& directory);
   // Returns null unless a node's report on the key's bucket is missing.
   const recovery::Takeover* FindTakeover(const records::RecordKey& key) const;
-  bool MayHaveUnknownClaim(const records::RecordKey& key) const;
-  // For the claims of absent nodes, and for all if the record's bucket has moved.
+  bool MayHaveUnknownUse(const records::RecordKey& key, DirectoryUse use) const;
+  // For the claims and holds of absent nodes, and for all if the record's bucket has moved.
   void AddBounds(const DirectoryRecord& record, bool has_moved);
   // Returns false while a client can still get an answer by an earlier map of the key's bucket.
   bool CanAddClaim(const records::RecordKey& key, bool recalls_holds) const;

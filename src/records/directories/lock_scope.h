@@ -3,6 +3,7 @@
 // An entry lock appears in bounds and registrations as a lock of one byte, under a key of its own.
 // Two entries with equal keys only delay each other while a node is absent.
 
+#include <cstdint>
 #include <string_view>
 
 #include <xxhash.h>
@@ -25,11 +26,14 @@ inline locking::Scope MakeScope(bool is_exclusive) {
   return {.ranges = {MakeScopeRange(is_exclusive)}};
 }
 
-// All claims in one directory appear as one shared lock, under a key that is no name.
-inline records::RecordKey MakeClaimScopeKey(const records::RecordKey& directory) {
-  return MakeScopeKey(directory, "/claims");
+enum class DirectoryUse : std::uint8_t { kClaim, kHold };
+
+// A node's claims, or its holds, in one directory appear as one shared lock of a key that is no
+// name.
+inline records::RecordKey MakeUseKey(const records::RecordKey& directory, DirectoryUse use) {
+  return MakeScopeKey(directory, use == DirectoryUse::kClaim ? "/claims" : "/holds");
 }
 
-inline locking::Scope MakeClaimScope() { return MakeScope(/*is_exclusive=*/false); }
+inline locking::Scope MakeUseScope() { return MakeScope(/*is_exclusive=*/false); }
 
 }  // namespace godwit::names

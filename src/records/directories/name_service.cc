@@ -105,7 +105,8 @@ void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
     lease_listener_->BreakAllLeases();
   Outbox::Report report;
   locks_.HandleBucketChange(report);
-  registrar_.UpdateAllRegistrations();
+  claim_registrar_.UpdateAllRegistrations();
+  hold_registrar_.UpdateAllRegistrations();
   for (auto& [id, claim] : claims_) {
     if (buckets_.IsCurrent(claim.directory.key, claim.epoch)) continue;
     environment_.counters.Increment("names.restored_claims");
@@ -135,6 +136,10 @@ Task<Answer> NameService::LookUpName(const Query& query, std::string_view spelli
     lookup.set_first_stamp(GetCurrentTime(query.directory, query.first_stamp));
     lookup.set_absence_stamp(GetCurrentTime(query.directory, absence_stamp));
     lookup.set_requests_hold(requests_hold);
+    if (requests_hold && buckets_.GetMaster(query.directory.key) == environment_.self.id &&
+        own_holds_.emplace(query.directory.key, query.key).second) {
+      hold_registrar_.AddUse(query.directory.key);
+    }
   });
 }
 
@@ -204,7 +209,7 @@ Task<Claim> NameService::ClaimEntry(DirectoryId directory, std::string key, std:
   if (!spelling.empty()) message.add_spellings(std::move(spelling));  // See MakeDeletionKey.
   message.set_recalls_holds(recalls_holds);
   while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
-  registrar_.AddClaim(directory.key);
+  claim_registrar_.AddUse(directory.key);
   Claim claim;
   Answer answer = co_await SendRequest(directory, key, [&](wire::Request& request) {
     claim.id_ = request.id();
@@ -223,9 +228,9 @@ Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
                                                           Duration max_age) {
   while (!buckets_.IsInitialized()) co_await bucket_change_.Wait();
   const bool adds_claim = std::ranges::any_of(requests, IncludesClaim);
-  if (adds_claim) registrar_.AddClaim(directory.key);
+  if (adds_claim) claim_registrar_.AddUse(directory.key);
   const absl::Cleanup cleanup = [&] {
-    if (adds_claim) registrar_.RemoveClaim(directory.key);
+    if (adds_claim) claim_registrar_.RemoveUse(directory.key);
   };
   while (true) {
     const std::uint64_t first_id = last_request_id_ + 1;
@@ -241,7 +246,7 @@ Task<Result<std::vector<Grant>>> NameService::LockEntries(DirectoryId directory,
       auto& [lock, answer] = (*granted)[index];
       Grant& grant = grants.emplace_back(std::move(lock), Claim(), std::move(answer));
       if (!IncludesClaim(request)) continue;
-      registrar_.AddClaim(directory.key);
+      claim_registrar_.AddUse(directory.key);
       for (const Entry& entry : grant.answer.entries) {
         for (const std::string& spelling : entry.spellings)
           AddSpelling(request.spellings, spelling);
@@ -287,7 +292,7 @@ void NameService::ReportChange(const records::RecordKey& directory,
 
 void NameService::ReleaseClaim(std::uint64_t id) {
   GrantedClaim claim = std::move(claims_.extract(id).mapped());
-  registrar_.RemoveClaim(claim.directory.key);
+  claim_registrar_.RemoveUse(claim.directory.key);
   // A destructor must not call the listener, so the master's break returns to this node too.
   if (claim.has_leases && !claim.is_reported)
     outbox_.AddRequest(claim.directory, "").mutable_report_change();
@@ -305,6 +310,8 @@ void NameService::ReleaseClaim(std::uint64_t id) {
 
 void NameService::ReleaseHold(const DirectoryId& directory, std::string_view key) {
   outbox_.AddRequest(directory, key).set_release_hold(true);
+  if (own_holds_.erase({directory.key, std::string(key)}) != 0)
+    hold_registrar_.RemoveUse(directory.key);
 }
 
 Task<Answer> NameService::SendRequest(const DirectoryId& directory, std::string_view key,

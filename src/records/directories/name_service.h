@@ -2,11 +2,12 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
-#include "records/directories/claim_registrar.h"
 #include "records/directories/directory_master.h"
+#include "records/directories/directory_registrar.h"
 #include "records/directories/lock_client.h"
 #include "records/leases/lease_types.h"
 
@@ -200,7 +201,10 @@ class NameService final : recovery::TakeoverListener {
   DirectoryMaster master_;
   std::uint64_t last_request_id_ = 0;
   LockClient locks_;
-  ClaimRegistrar registrar_{environment_, buckets_, registrations_};
+  DirectoryRegistrar claim_registrar_{environment_, buckets_, registrations_, DirectoryUse::kClaim};
+  DirectoryRegistrar hold_registrar_{environment_, buckets_, registrations_, DirectoryUse::kHold};
+  // Those that it has asked itself for, as their master, and has not released.
+  std::set<std::pair<records::RecordKey, std::string>> own_holds_;
   RecallHandler handle_recall_;
   LeaseListener* lease_listener_ = nullptr;
   std::map<std::uint64_t, PendingRequest*> pending_requests_;

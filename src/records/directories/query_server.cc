@@ -102,7 +102,9 @@ void QueryServer::LookUpName(const Query& query) {
   reply.set_may_be_deleted(MayBeDeleted(record, key));
   environment_.counters.Increment(entry.has_value() ? "names.hits" : "names.misses");
 
-  if (!lookup.requests_hold() || query.max_age == Duration()) return;
+  // A node that still holds an inactive one absent relies on its bounds, which must not grow.
+  if (!lookup.requests_hold() || query.max_age == Duration() || !buckets_.IsActive(query.sender))
+    return;
   NameUsers& users = record.users[key];
   if (std::ranges::any_of(users.claims, &ClaimState::recalls_holds)) return;
   users.holders.insert(query.sender);

@@ -12,9 +12,13 @@ namespace godwit::names {
 // Answers a master's lookups and listings, and has the requesters read what it lacks.
 class QueryServer {
  public:
-  QueryServer(Environment environment, DirectoryStore& store, Outbox& outbox,
-              PatternMatcher match_pattern)
-      : environment_(environment), store_(store), outbox_(outbox), match_pattern_(match_pattern) {}
+  QueryServer(Environment environment, const records::BucketMap& buckets, DirectoryStore& store,
+              Outbox& outbox, PatternMatcher match_pattern)
+      : environment_(environment),
+        buckets_(buckets),
+        store_(store),
+        outbox_(outbox),
+        match_pattern_(match_pattern) {}
 
   // For a LookUp or a List.
   void HandleQuery(DirectoryRecord& record, NodeId sender, const wire::Request& request);
@@ -57,6 +61,7 @@ class QueryServer {
   void ResumeWaiters(DirectoryRecord& record);
 
   Environment environment_;
+  const records::BucketMap& buckets_;
   DirectoryStore& store_;
   Outbox& outbox_;
   PatternMatcher match_pattern_;

@@ -358,7 +358,7 @@ void LocationMaster::HandleRequest(NodeId requester, const RecordKey& key,
   if (record == nullptr) {
     deferred_work_[key].emplace_back(RemoteBatch{requester, request});
   } else if (ShouldMigrate(*record, requester, request, options_) && !suspended_.contains(key) &&
-             !IsPinned(key)) {
+             !IsPinned(key) && !buckets_.GetPresence().IsDegraded(requester)) {
     MigrateRecord(requester, key, *record, request);
   } else {
     ExecuteBatch(requester, key, *record, request);

@@ -65,6 +65,8 @@ class LocationMaster {
   std::vector<std::pair<RecordKey, PendingOperation>> DiscardMovedBuckets();
   // Adds the entries that absent nodes have here to their bounds. The entries stay in force.
   void AddBounds(std::span<const NodeId> absent_nodes);
+  // A degraded node never becomes absent, so its silence would block each record that it has.
+  void RecallFromDegradedNodes();
   // An evicted node's suspended operations are never executed, and would delay the later ones.
   void DiscardEvictedOperations();
   // Erases all that a dead node had here. Its waiters' successors are granted in the background.

@@ -141,6 +141,14 @@ locking::Scope LocationMaster::GetOwnScope(const RecordKey& key, const Record& r
   return scope;
 }
 
+void LocationMaster::RecallFromDegradedNodes() {
+  const auto is_degraded = [this](NodeId node) { return buckets_.GetPresence().IsDegraded(node); };
+  if (std::ranges::none_of(buckets_.GetMasters(), is_degraded)) return;
+  migrations_.VisitEntries(kAllBuckets, [&](const RecordKey& key, const Migration& migration) {
+    if (is_degraded(migration.user) && IsServing(key)) RecallRecord(key);
+  });
+}
+
 void LocationMaster::DiscardEvictedOperations() {
   for (const NodeId node : buckets_.GetParticipants()) {
     if (buckets_.IsMember(node)) continue;

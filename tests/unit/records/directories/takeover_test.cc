@@ -34,9 +34,9 @@ TEST_F(TakeoverTest, CachesNothingWhileASilentNodeMayHaveClaims) {
   EXPECT_EQ(GetState(2, "a"), "new");
 }
 
-class BoundedClaimTest : public NameClusterTest {
+class BoundedUseTest : public NameClusterTest {
  protected:
-  BoundedClaimTest() {
+  BoundedUseTest() {
     view.cluster_version = cluster_log::kRelease05Version;
     PublishView();
   }
@@ -46,13 +46,19 @@ class BoundedClaimTest : public NameClusterTest {
     SuspectNode(node);
   }
 
+  bool CanRecallHolds() {
+    Future claim(StartClaim(2, "a", /*recalls_holds=*/true));
+    simulation.RunFor(1s);
+    return claim.IsReady();
+  }
+
   bool CanCacheValue() {
     CacheValue(2, "a", "old");
     return GetState(2, "a") == "old";
   }
 };
 
-TEST_F(BoundedClaimTest, CachesADirectoryInWhichTheSilentMasterHasNoClaim) {
+TEST_F(BoundedUseTest, CachesADirectoryInWhichTheSilentMasterHasNoClaim) {
   std::ignore = ClaimEntry(0, "a");
   simulation.RunFor(1s);
   SilenceNode(0);
@@ -62,7 +68,7 @@ TEST_F(BoundedClaimTest, CachesADirectoryInWhichTheSilentMasterHasNoClaim) {
   EXPECT_EQ(GetState(2, "a"), "old");
 }
 
-TEST_F(BoundedClaimTest, CachesNothingBesideAClaimOfTheSilentMaster) {
+TEST_F(BoundedUseTest, CachesNothingBesideAClaimOfTheSilentMaster) {
   const Claim claim = ClaimEntry(0, "a");
   std::ignore = ClaimEntry(0, "b");
   simulation.RunFor(1s);
@@ -70,7 +76,7 @@ TEST_F(BoundedClaimTest, CachesNothingBesideAClaimOfTheSilentMaster) {
   EXPECT_FALSE(CanCacheValue());
 }
 
-TEST_F(BoundedClaimTest, CachesNothingBesideAnEntryLockOfTheSilentMaster) {
+TEST_F(BoundedUseTest, CachesNothingBesideAnEntryLockOfTheSilentMaster) {
   const auto grants = simulation.RunTask(
       nodes[0].names.LockEntries(directory, {{.key = "a", .spellings = {"a"}}}, kMaxAge));
   simulation.RunFor(1s);
@@ -78,14 +84,14 @@ TEST_F(BoundedClaimTest, CachesNothingBesideAnEntryLockOfTheSilentMaster) {
   EXPECT_FALSE(CanCacheValue());
 }
 
-TEST_F(BoundedClaimTest, CachesNothingBesideASilentNodesClaimAtAMasterThatFailsNext) {
+TEST_F(BoundedUseTest, CachesNothingBesideASilentNodesClaimAtAMasterThatFailsNext) {
   const Claim claim = ClaimEntry(1, "a");
   SilenceNode(1);
   SilenceNode(0);
   EXPECT_FALSE(CanCacheValue());
 }
 
-TEST_F(BoundedClaimTest, GrantsNoClaimToANodeThatHasNotLearnedOfItsAbsence) {
+TEST_F(BoundedUseTest, GrantsNoClaimToANodeThatHasNotLearnedOfItsAbsence) {
   for (const int peer : {0, 2, 3})
     simulation.GetNetwork().HoldLink(static_cast<NodeId>(peer), NodeId{1});
   SuspectNode(1);
@@ -96,6 +102,39 @@ TEST_F(BoundedClaimTest, GrantsNoClaimToANodeThatHasNotLearnedOfItsAbsence) {
   RunUntilIdle();
   EXPECT_TRUE(claim.IsReady());
   EXPECT_FALSE(CanCacheValue());
+}
+
+TEST_F(BoundedUseTest, ChangesADirectoryInWhoseParentTheSilentMasterHoldsNothing) {
+  ASSERT_TRUE(LookUp(0, "a", {}, /*requests_hold=*/true).is_held);
+  nodes[0].names.ReleaseHold(directory, "a");
+  simulation.RunFor(1s);
+  SilenceNode(0);
+  EXPECT_TRUE(CanRecallHolds());
+}
+
+TEST_F(BoundedUseTest, ChangesNoDirectoryThatTheSilentMasterHolds) {
+  for (const char* name : {"a", "b"})
+    ASSERT_TRUE(LookUp(0, name, {}, /*requests_hold=*/true).is_held);
+  nodes[0].names.ReleaseHold(directory, "b");
+  simulation.RunFor(1s);
+  SilenceNode(0);
+  EXPECT_FALSE(CanRecallHolds());
+}
+
+TEST_F(BoundedUseTest, ChangesNoDirectoryThatASilentNodeHoldsFromAMasterThatHasDied) {
+  ASSERT_TRUE(LookUp(1, "a", {}, /*requests_hold=*/true).is_held);
+  SilenceNode(1);
+  DeclareNodeDead(0);
+  EXPECT_FALSE(CanRecallHolds());
+}
+
+TEST_F(BoundedUseTest, GivesNoHoldToANodeThatHasNotLearnedOfItsAbsence) {
+  for (const int peer : {0, 2, 3})
+    simulation.GetNetwork().HoldLink(static_cast<NodeId>(peer), NodeId{1});
+  SuspectNode(1);
+  const Future lookup(StartLookUp(1, "a", {}, /*requests_hold=*/true));
+  RunUntilIdle();
+  EXPECT_TRUE(CanRecallHolds());
 }
 
 TEST_F(TakeoverTest, KeepsAnOutdatedMasterFromAnsweringItsOwnClient) {

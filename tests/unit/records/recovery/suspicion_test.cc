@@ -227,6 +227,23 @@ TEST_F(SuspicionTest, DegradedNodeKeepsItsLocksAndDelaysNobody) {
   EXPECT_EQ(waiter.GetStatus(), Status::kSuccess);
 }
 
+TEST_F(SuspicionTest, ReaderDoesNotWaitForAReaderOfADegradedNode) {
+  const Handle reader = Open(3, kReader);
+  ASSERT_TRUE(IsDataMaster(3));
+  GetRecovery(3).SetDegraded(true);
+  RunUntilIdle();
+  EXPECT_FALSE(IsDataMaster(3));
+  Close(reader);
+  for (int count = 0; count < 10; ++count) Close(Open(3, kReader));
+  Open(3, kReader);
+  for (int node = 0; node < kNodeCount; ++node) {
+    if (node != 3) HoldLink(3, node);
+  }
+  Future open(StartOpen(2, kReader));
+  RunUntilIdle();
+  EXPECT_TRUE(open.IsReady());
+}
+
 TEST_F(SuspicionTest, DegradedNodesHaveBucketsOnlyWithoutAnyOther) {
   ASSERT_TRUE(TryLock(Open(2)));
   for (int node = 0; node < kNodeCount; ++node) GetRecovery(node).SetDegraded(true);

@@ -20,6 +20,13 @@ bool HaveEqualPermissions(const Location& left, const Location& right) {
          *first.descriptor == *second.descriptor;
 }
 
+bool HasState(const Location& copy, const Location& original, std::uint32_t uid,
+              BinDirectories::CopyState state) {
+  using enum BinDirectories::CopyState;
+  return copy.metadata && IsBinDirectoryIntact(copy, {RecycleBinPath::Level::kEntry, uid}) &&
+         (state == kAny || (state == kPermissions && HaveEqualPermissions(copy, original)));
+}
+
 SystemResult<> CopyOriginal(FileSystem& file_system, const Location& original, Descriptor copy) {
   return file_system.OpenRoot(original.path).and_then([&](Descriptor opened) {
     const ScopedDescriptor source(file_system, opened);
@@ -158,11 +165,7 @@ Task<Result<Location>> BinDirectories::PrepareCopy(const Tree& tree, const std::
   using enum CopyState;
   const RecycleBinPath bin_path{RecycleBinPath::Level::kEntry, uid};
   auto copy = co_await FindCopy(tree, parent_path, original);
-  if (!copy) co_return copy;
-  if (copy->metadata && IsBinDirectoryIntact(*copy, bin_path) &&
-      (state == kAny || (state == kPermissions && HaveEqualPermissions(*copy, original)))) {
-    co_return copy;
-  }
+  if (!copy || HasState(*copy, original, uid, state)) co_return copy;
   const FileIdentity identity = GetIdentity(*original.metadata);
   const std::string copy_path = copy->path;
   const auto update_copy = [&](FileSystem& file_system, Descriptor directory) -> SystemResult<> {
@@ -180,6 +183,23 @@ Task<Result<Location>> BinDirectories::PrepareCopy(const Tree& tree, const std::
     return PrepareBinDirectory(file_system, directory, bin_path);
   };
   co_return co_await UpdateDirectory(tree, *std::move(copy), update_copy);
+}
+
+Task<bool> BinDirectories::IsPreparedDirectory(const Tree& tree, std::string path,
+                                               RecycleBinPath bin_path) {
+  const auto location = co_await LookUpPath(tree, path);
+  co_return location && location->path == path &&
+      location->metadata&& IsDirectory(*location->metadata) &&
+      IsBinDirectoryIntact(*location, bin_path);
+}
+
+Task<bool> BinDirectories::IsPreparedCopy(const Tree& tree, std::string path,
+                                          const Location& original, std::uint32_t uid,
+                                          CopyState state) {
+  auto copy = co_await LookUpPath(tree, path);
+  if (!copy || copy->path != path) co_return false;
+  const auto is_copy = co_await CheckCopy(tree, *copy, GetIdentity(*original.metadata));
+  co_return is_copy == true && HasState(*copy, original, uid, state);
 }
 
 }  // namespace godwit::files

@@ -39,6 +39,12 @@ class BinDirectories {
   Task<Result<Location>> PrepareCopy(const Tree& tree, const std::string& parent_path,
                                      const Location& original, std::uint32_t uid, CopyState state);
 
+  // These two return true if PrepareDirectory and PrepareCopy would return the directory at `path`
+  // and change nothing. They need no earlier call for the directories above it.
+  Task<bool> IsPreparedDirectory(const Tree& tree, std::string path, RecycleBinPath bin_path);
+  Task<bool> IsPreparedCopy(const Tree& tree, std::string path, const Location& original,
+                            std::uint32_t uid, CopyState state);
+
  private:
   using Update = Function<SystemResult<>(FileSystem&, Descriptor directory)>;
 

@@ -1,5 +1,8 @@
 #include "namespace/recycling/recycle_bin.h"
 
+#include <fmt/ranges.h>
+
+#include "effects/concurrent_tasks.h"
 #include "file_store/access_rules.h"
 #include "file_store/entry_jobs.h"
 #include "file_store/quota_jobs.h"
@@ -24,6 +27,13 @@ CopyState SelectCopyState(const access::Token* token, const Location& original) 
   const bool can_list = HasAll(GetOwnAccess(*token, original.permissions.value()),
                                AccessMask::kReadData | AccessMask::kExecute);
   return can_list ? CopyState::kPermissions : CopyState::kPrivate;
+}
+
+CopyState SelectAncestorState(const access::Token* token, const Location& original) {
+  // Such a copy would be taken for a bin.
+  return HasRecycleBinMarker(original.GetName(), *original.metadata)
+             ? CopyState::kAny
+             : SelectCopyState(token, original);
 }
 
 // Returns a target without its user.
@@ -105,12 +115,9 @@ Task<> RecycleBin::IndexBin(std::string bin_path) {
 // Returns the path of today's directory in the bin of `directory_path`.
 Task<Result<std::string>> RecycleBin::PrepareDateDirectory(const Request& request,
                                                            const std::string& directory_path,
-                                                           bool is_inner) {
+                                                           const BinNames& names, bool is_inner) {
   const Tree& tree = *request.tree;
   const std::uint32_t uid = request.target.uid();
-  const std::array names{
-      std::string(kRecycleBinName), FormatUserDirectoryName(request.target.user_name(), uid),
-      FormatDateDirectoryName((co_await services_.calendar.EstimateTime()).latest_time)};
   std::string path = directory_path;
   for (const Level level : {Level::kBin, Level::kUser, Level::kDate}) {
     auto location = co_await directories_.LookUpPath(tree, JoinPath(path, names[ToInteger(level)]));
@@ -142,16 +149,52 @@ Task<Result<std::string>> RecycleBin::CopyAncestors(const Request& request, std:
     const auto original = co_await directories_.LookUpPath(*request.tree, path.substr(0, end));
     if (!original) co_return Fail(original.error());
     if (!original->metadata) co_return Fail(Status::kRetry);
-    // Such a copy would be taken for a bin.
-    const CopyState state = HasRecycleBinMarker(original->GetName(), *original->metadata)
-                                ? CopyState::kAny
-                                : SelectCopyState(request.token, *original);
+    const CopyState state = SelectAncestorState(request.token, *original);
     auto copy = co_await directories_.PrepareCopy(*request.tree, parent_path, *original,
                                                   request.target.uid(), state);
     if (!copy) co_return Fail(copy.error());
     parent_path = std::move(copy->path);
   }
   co_return parent_path;
+}
+
+Task<bool> RecycleBin::HasPreparedCopy(const Request& request, std::string original_path,
+                                       std::string copy_path) {
+  const auto original = co_await directories_.LookUpPath(*request.tree, original_path);
+  if (!original || !original->metadata || original->path != original_path) co_return false;
+  co_return co_await directories_.IsPreparedCopy(*request.tree, std::move(copy_path), *original,
+                                                 request.target.uid(),
+                                                 SelectAncestorState(request.token, *original));
+}
+
+// Makes the checks of PrepareDateDirectory and CopyAncestors for all directories at once. Returns
+// true if those would change nothing, and each copy has its original's name.
+Task<bool> RecycleBin::AreDirectoriesPrepared(const Request& request,
+                                              const std::string& directory_path,
+                                              const BinNames& names) {
+  constexpr std::size_t kMaxDirectoryCount = 32;
+  const std::string& path = request.source.path;
+  if (!IsBelow(path, directory_path)) co_return false;
+  Interruption* const interruption = co_await GetInterruption();
+  std::vector<Task<bool>> checks;
+  std::string date_path = directory_path;
+  for (const Level level : {Level::kBin, Level::kUser, Level::kDate}) {
+    date_path = JoinPath(date_path, names[ToInteger(level)]);
+    const RecycleBinPath bin_path{level, level == Level::kBin ? 0 : request.target.uid()};
+    checks.push_back(directories_.IsPreparedDirectory(*request.tree, date_path, bin_path)
+                         .WithInterruption(interruption));
+  }
+  for (std::size_t end = path.find('/', directory_path.size() + 1); end != std::string::npos;
+       end = path.find('/', end + 1)) {
+    if (checks.size() == kMaxDirectoryCount) co_return false;
+    const std::string original_path = path.substr(0, end);
+    checks.push_back(HasPreparedCopy(request, original_path,
+                                     date_path + original_path.substr(directory_path.size()))
+                         .WithInterruption(interruption));
+  }
+  const std::vector<bool> results =
+      co_await RunConcurrently(services_.environment.scheduler, std::move(checks));
+  co_return std::ranges::all_of(results, std::identity());
 }
 
 // Returns a directory's copy, or the first name that is absent or already is the file's.
@@ -173,12 +216,25 @@ Task<Result<Location>> RecycleBin::PrepareEntry(const Request& request,
 
 Task<Status> RecycleBin::UseBin(const Request& request, const std::string& directory_path,
                                 bool is_inner) {
-  const auto date_path = co_await PrepareDateDirectory(request, directory_path, is_inner);
+  const BinNames names{
+      std::string(kRecycleBinName),
+      FormatUserDirectoryName(request.target.user_name(), request.target.uid()),
+      FormatDateDirectoryName((co_await services_.calendar.EstimateTime()).latest_time)};
+  const bool is_prepared = co_await AreDirectoriesPrepared(request, directory_path, names);
+  Result<std::string> date_path = fmt::format("{}/{}", directory_path, fmt::join(names, "/"));
+  if (!is_prepared)
+    date_path = co_await PrepareDateDirectory(request, directory_path, names, is_inner);
   if (!date_path) co_return date_path.error();
   // That has marked a bin of release 0.4.0.
   const auto is_in_bin = co_await IsInBin(*request.tree, request.source.path);
   if (is_in_bin != false) co_return is_in_bin ? Status::kRetry : is_in_bin.error();
-  const auto parent_path = co_await CopyAncestors(request, *date_path, directory_path);
+  Result<std::string> parent_path;
+  if (is_prepared) {
+    parent_path =
+        *date_path + std::string(GetParentPath(request.source.path).substr(directory_path.size()));
+  } else {
+    parent_path = co_await CopyAncestors(request, *date_path, directory_path);
+  }
   Result<Location> entry = Fail(parent_path ? Status::kSuccess : parent_path.error());
   if (parent_path) entry = co_await PrepareEntry(request, *parent_path);
   // The path is too long, or the volume has no space for its directories.

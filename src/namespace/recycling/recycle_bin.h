@@ -72,15 +72,21 @@ class RecycleBin {
 
  private:
   struct Request;
+  using BinNames = std::array<std::string, 3>;  // Of the bin, and its user's and date's directory.
 
   bool NeedsLink(const Handle& handle) const;
   Task<Result<std::string>> FindQuotaRoot(const Tree& tree, const std::string& top_path,
                                           const std::string& path);
   Task<> IndexBin(std::string bin_path);
   Task<Result<std::string>> PrepareDateDirectory(const Request& request,
-                                                 const std::string& directory_path, bool is_inner);
+                                                 const std::string& directory_path,
+                                                 const BinNames& names, bool is_inner);
   Task<Result<std::string>> CopyAncestors(const Request& request, std::string parent_path,
                                           const std::string& directory_path);
+  Task<bool> HasPreparedCopy(const Request& request, std::string original_path,
+                             std::string copy_path);
+  Task<bool> AreDirectoriesPrepared(const Request& request, const std::string& directory_path,
+                                    const BinNames& names);
   Task<Result<Location>> PrepareEntry(const Request& request, const std::string& parent_path);
   Task<Status> UseBin(const Request& request, const std::string& directory_path, bool is_inner);
   Task<Status> SelectBin(const Request& request);

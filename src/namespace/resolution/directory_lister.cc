@@ -143,6 +143,7 @@ DirectoryLister::PageReader::CompleteEntries(names::Answer& answer) {
         value && (value->permissions || !HidesEntries())) {
       groups[index].emplace_back(std::move(entry.spellings.front()), *std::move(value));
     } else {
+      if (entry.value && entry.value->permissions.empty() && HidesEntries()) entry.value.reset();
       unknown_entries.push_back(&entry);
     }
   }
@@ -162,7 +163,9 @@ DirectoryLister::PageReader::CompleteEntries(names::Answer& answer) {
     if (!groups[index].empty()) continue;
     groups[index] = std::move(*found++);
     if (!groups[index].empty()) {
-      owner_.filler_.StoreEntries(directory_, answer.stamp, groups[index]);
+      // The record's value is still valid, and can have the permissions that this one lacks.
+      if (!answer.entries[index].value || !groups[index].front().is_confirmed)
+        owner_.filler_.StoreEntries(directory_, answer.stamp, groups[index]);
       continue;
     }
     // It may only have changed its case, or have been replaced.

@@ -26,9 +26,20 @@ bool HasSameMetadata(const FileMetadata& current, const FileMetadata& earlier) {
   return get_fields(current) == get_fields(earlier);
 }
 
+// Returns true if only its entries can have changed since the directory had `cached`. Such a change
+// sets both times, and any other only the change time.
+bool HasOnlyNewTimes(const ShareRoot& root, const FileMetadata& current,
+                     const FileMetadata& cached) {
+  return IsDirectory(current) && GetIdentity(current) == GetIdentity(cached) &&
+         root.HasDevice(current.device) && current.mode == cached.mode &&
+         current.uid == cached.uid && current.gid == cached.gid &&
+         (current.change_time == cached.change_time ||
+          current.change_time == current.modification_time.ToWallTime());
+}
+
 // Reads the entries of one directory, inside a Storage job.
 struct ReadJob {
-  // `expired_value` is from DecodeConfirmableValue.
+  // `expired_value` is from DecodeConfirmableValue, or in a listing a subdirectory's current value.
   SystemResult<std::vector<StoredEntry>> ReadSpellings(
       FileSystem& file_system, const names::Spellings& spellings,
       const std::optional<EntryValue>& expired_value) const {
@@ -91,7 +102,9 @@ struct ReadJob {
                                           const std::optional<EntryValue>& expired_value) const {
     // The lookup's answer can be slightly older than the lookup. That suffices here, because the
     // master knows that the cluster has changed nothing.
-    if (const auto metadata = file_system.GetMetadata(file, Coherence::kSkipped)) {
+    const Coherence coherence =
+        IsListedDirectory(expired_value) ? Coherence::kEnforced : Coherence::kSkipped;
+    if (const auto metadata = file_system.GetMetadata(file, coherence)) {
       if (auto entry = ConfirmValue(name, expired_value, *metadata)) return *std::move(entry);
     }
     if (is_listing) return CompleteEntry(ExtendedAttributes::List(file_system, file), name);
@@ -100,9 +113,22 @@ struct ReadJob {
     return CompleteEntry(attributes, name);
   }
 
+  // The cluster changes its times without a claim, so those need more than a lookup's answer.
+  bool IsListedDirectory(const std::optional<EntryValue>& value) const {
+    return is_listing && value && IsDirectory(value->metadata);
+  }
+
   std::optional<StoredEntry> ConfirmValue(const std::string& name,
                                           const std::optional<EntryValue>& expired_value,
                                           const FileMetadata& metadata) const {
+    // Its value keeps its age.
+    if (IsListedDirectory(expired_value)) {
+      if (metadata.is_mount_point || !HasOnlyNewTimes(root, metadata, expired_value->metadata))
+        return std::nullopt;
+      StoredEntry entry{name, *expired_value, /*is_confirmed=*/true};
+      entry.value.metadata = metadata;
+      return entry;
+    }
     if (!expired_value || !root.HasDevice(metadata.device) ||
         !HasSameMetadata(metadata, expired_value->metadata)) {
       return std::nullopt;
@@ -225,9 +251,13 @@ Task<Result<std::vector<StoredEntry>>> EntryReader::ReadSpellings(
 Task<Result<std::vector<std::vector<StoredEntry>>>> EntryReader::ReadEntries(
     const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
     bool needs_permissions) {
-  co_return co_await page_reads_.Run(MakeReadKey(tree, directory, entries, needs_permissions), [&] {
-    return ReadPage(tree, directory, entries, needs_permissions);
-  });
+  ReadKey key = MakeReadKey(tree, directory, entries, needs_permissions);
+  // The result can include a subdirectory's value, which holds only for the answers that have it.
+  for (const names::Entry* entry : entries) {
+    if (entry->value) std::get<4>(key).append(entry->value->info).append(entry->value->permissions);
+  }
+  co_return co_await page_reads_.Run(
+      std::move(key), [&] { return ReadPage(tree, directory, entries, needs_permissions); });
 }
 
 EntryReader::ReadKey EntryReader::MakeReadKey(const Tree& tree, const Directory& directory,
@@ -257,8 +287,12 @@ Task<EntryReader::Page> EntryReader::ReadPage(const Tree& tree, const Directory&
   std::vector<std::optional<EntryValue>> expired_values;
   expired_values.reserve(entries.size());
   for (const names::Entry* entry : entries) {
-    expired_values.push_back(
-        DecodeConfirmableValue(tree, *entry, needs_permissions, /*needs_directory_times=*/true));
+    std::optional<EntryValue> value;
+    if (entry->value) value = decoder_.DecodeValue(*entry->value);
+    if (!value || !IsDirectory(value->metadata))
+      value =
+          DecodeConfirmableValue(tree, *entry, needs_permissions, /*needs_directory_times=*/true);
+    expired_values.push_back(std::move(value));
   }
   std::vector<std::vector<StoredEntry>> results(entries.size());
   std::vector<Task<SystemResult<>>> parts;
@@ -297,12 +331,8 @@ Task<bool> EntryReader::UpdateTimes(const Tree& tree, const Directory& directory
                                                   : file_system.GetMetadataAt(**parent, entry.name);
                             });
   FileMetadata& cached = entry.value.metadata;
-  // A change of the entries sets both times, and any other only the change time.
-  if (!current || !IsDirectory(*current) || GetIdentity(*current) != GetIdentity(cached) ||
-      (current->is_mount_point && !is_own_entry) || !tree.root->HasDevice(current->device) ||
-      current->mode != cached.mode || current->uid != cached.uid || current->gid != cached.gid ||
-      (current->change_time != cached.change_time &&
-       current->change_time != current->modification_time.ToWallTime())) {
+  if (!current || (current->is_mount_point && !is_own_entry) ||
+      !HasOnlyNewTimes(*tree.root, *current, cached)) {
     co_return false;
   }
   cached = *current;

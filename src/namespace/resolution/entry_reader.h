@@ -16,7 +16,8 @@ namespace godwit::files {
 struct StoredEntry {
   std::string name;
   EntryValue value;
-  bool is_confirmed = false;  // `value` is an expired one, whose metadata the storage still has.
+  bool is_confirmed =
+      false;  // `value` is a cached one, which the storage's metadata has confirmed.
 };
 
 struct ReadOptions {
@@ -48,8 +49,8 @@ class EntryReader {
                                                    ReadOptions options = {});
 
   // Does the same for each of `entries`, concurrently. An entry lacks its permissions unless
-  // `needs_permissions`, and if the daemon may not read them. Concurrent equal requests share
-  // their calls.
+  // `needs_permissions`, and if the daemon may not read them. A subdirectory that has a value only
+  // gets its current times. Concurrent equal requests share their calls.
   Task<Result<std::vector<std::vector<StoredEntry>>>> ReadEntries(
       const Tree& tree, const Directory& directory, std::span<const names::Entry* const> entries,
       bool needs_permissions);

@@ -76,7 +76,7 @@ class LinkRenamer::Attempt {
   }
 
  private:
-  static constexpr Duration kMaxLockedSyncWait = 10ms;
+  static constexpr Duration kMaxLockedSyncWait = 100ms;
 
   // An incremental backup does not have the new path. An error would deny that the names changed.
   Task<> MarkForArchiving() {

@@ -284,5 +284,61 @@ TEST_F(OverlappedCallsTest, RenameWaitsForTheSyncThatOverlapsTheReadOfItsNewValu
   EXPECT_NE(volume.FindInode("/share/directory/new"), nullptr);
 }
 
+TEST_F(OverlappedCallsTest, ListingReadsOnlyTheTimesOfAKnownSubdirectory) {
+  int call_count = 0;
+  const auto list_directory = [&] {
+    simulation.RunFor(1s);
+    call_count = 0;
+    volume.SetFaultInjector([&](const FileCall& call) {
+      call_count += call.path == "/share/directory" ? 1 : 0;
+      return std::nullopt;
+    });
+    const auto page = simulation.RunTask(bob.service.ListPath(*bob.tree, "", {}));
+    volume.SetFaultInjector(nullptr);
+    return page.value().entries.at(0).info;
+  };
+  list_directory();
+  ASSERT_EQ(alice.Create("directory/new"), kSuccess);
+  const auto directory = volume.FindInode("/share/directory");
+  EXPECT_EQ(list_directory().modification_time, directory->metadata.modification_time);
+  EXPECT_EQ(call_count, 2);
+
+  // The creation that follows the change of the attributes gives both times one value.
+  OpenFile handle = alice.Open("directory", "t");
+  ASSERT_EQ(simulation.RunTask(alice.service.SetAttributes(handle.handle, {.is_read_only = true})),
+            kSuccess);
+  ASSERT_EQ(alice.Create("directory/later"), kSuccess);
+  EXPECT_TRUE(list_directory().is_read_only);
+
+  directory->extended_attributes.erase(kDosAttributeKey);
+  directory->metadata.change_time += 1ms;
+  EXPECT_FALSE(list_directory().is_read_only);
+}
+
+TEST_F(OverlappedCallsTest, DeletionChecksTheDirectoriesOfItsBinAtOnce) {
+  Client deleter = Connect(0, {.root_path = "/share", .recycle_days = 1});
+  const auto count_calls = [&](const std::string& directory) {
+    for (const char* name : {"first", "second", "third"})
+      volume.WriteFile(fmt::format("/share/{}/{}", directory, name), name);
+    ExpireCaches();
+    EXPECT_EQ(deleter.Delete(directory + "/first"), kSuccess);
+    EXPECT_EQ(deleter.Delete(directory + "/second"), kSuccess);
+    return CountSerialCalls(deleter.service.DeletePath(*deleter.tree, directory + "/third"));
+  };
+  const std::int64_t shallow_count = count_calls("a");
+  EXPECT_EQ(count_calls("b/c/d/e/f/g/h/i"), shallow_count);
+  const std::string date_path = "/share/#recycle/0/" + deleter.ListNames("#recycle/0").at(0);
+  EXPECT_EQ(volume.ReadFile(date_path + "/b/c/d/e/f/g/h/i/third"), "third");
+
+  // Each deletion still sees a direct change of any of them.
+  FileMetadata& user_directory = volume.FindInode("/share/#recycle/0")->metadata;
+  const std::uint32_t mode = std::exchange(user_directory.mode, 0755);
+  volume.FindInode("/share/b/c/d")->metadata.mode = 0750;
+  ASSERT_EQ(deleter.Create("b/c/d/e/f/g/h/i/fourth"), kSuccess);
+  EXPECT_EQ(deleter.Delete("b/c/d/e/f/g/h/i/fourth"), kSuccess);
+  EXPECT_EQ(user_directory.mode, mode);
+  EXPECT_EQ(volume.FindInode(date_path + "/b/c/d")->metadata.mode, 0750);
+}
+
 }  // namespace
 }  // namespace godwit::files

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "files/file_service.h"
@@ -27,7 +27,8 @@ class TreeTable {
     std::string home_path;
     std::string checked_root_path;  // Below which that directory was found to be the user's.
   };
-  using Entries = boost::unordered_flat_map<TreeId, Entry>;
+  // Most sessions have one share. A hash table would cost each request two more cache misses.
+  using Entries = boost::container::small_flat_map<TreeId, Entry, 1>;
 
   TreeTable(SessionState& session, membership::NodeLease& lease, files::FileService& files,
             AccessPolicy& policy, ShareStatisticsMap& statistics)

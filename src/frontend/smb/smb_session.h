@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/flat_map.hpp>
 
 #include "effects/poll_timer.h"
 #include "effects/semaphore.h"
@@ -129,7 +129,7 @@ struct SmbSession : boost::intrusive_ref_counter<SmbSession, boost::thread_unsaf
   bool requires_encryption = false;
   // Random, because a client can send a lost session's TreeId with the new SessionId.
   std::uint32_t last_tree_id = static_cast<std::uint32_t>(platform::GenerateRandomInteger());
-  boost::unordered_flat_map<sessions::TreeId, TreeKind> trees;
+  boost::container::small_flat_map<sessions::TreeId, TreeKind, 4> trees;
   std::map<sessions::HandleId, OpenPipe> pipes;
   std::uint64_t listing_count = 0;  // Of the QUERY_DIRECTORY sequences that have started.
 };

@@ -93,7 +93,7 @@ bool UsedDirectories::IsKnownAsVerified(const Directory& directory) const {
 }
 
 void UsedDirectories::MarkVerified(const Directory& directory) {
-  for (const Level& level : ListLevels(directory)) uses_.find(level)->second.is_verified = true;
+  for (const Level& level : ListLevels(directory)) FindLevel(level)->is_verified = true;
 }
 
 std::vector<std::string> UsedDirectories::ListPaths(records::RecordKey directory) const {
@@ -111,7 +111,7 @@ PathUse UsedDirectories::RecallDirectory(records::RecordKey directory, Duration 
   for (const std::string& path : ListPaths(directory)) {
     const auto entry = uses_.find(Level(directory, path));
     const PathUse use = FindUse(entry->first, entry->second);
-    if (use == PathUse::kNone) uses_.erase(entry);
+    if (use == PathUse::kNone) EraseUse(entry);
     result = std::max(result, use);
   }
   if (result != PathUse::kOpen)
@@ -131,15 +131,30 @@ Duration UsedDirectories::GetRecallDelay(const Directory& directory) {
   return deadline - now;
 }
 
+UsedDirectories::Use* UsedDirectories::FindLevel(const Level& level) {
+  const auto newest = newest_uses_.find(level.first);
+  if (newest != newest_uses_.end() && newest->second->first.second == level.second)
+    return &newest->second->second;
+  const auto entry = uses_.find(level);
+  return entry == uses_.end() ? nullptr : &entry->second;
+}
+
+UsedDirectories::Uses::iterator UsedDirectories::EraseUse(Uses::iterator entry) {
+  newest_uses_.erase(entry->first.first);
+  return uses_.erase(entry);
+}
+
 UsedDirectories::Use& UsedDirectories::FindOrLock(const Level& level) {
-  auto entry = uses_.find(level);
-  if (entry == uses_.end()) {
-    entry = uses_.try_emplace(Key(level)).first;
-    tasks_.Spawn(AcquireLock(level.first, entry->second));
+  Use* use = FindLevel(level);
+  if (use == nullptr) {
+    Uses::value_type& entry = *uses_.try_emplace(Key(level)).first;
+    newest_uses_[level.first] = &entry;
+    use = &entry.second;
+    tasks_.Spawn(AcquireLock(level.first, *use));
     if (!idle_timer_.IsPending()) idle_timer_.Start(kIdleTime, [this] { ReleaseIdleLocks(); });
   }
-  entry->second.is_recent = true;
-  return entry->second;
+  use->is_recent = true;
+  return *use;
 }
 
 // A path has many directories, so two nodes that fail together would otherwise block nearly all.
@@ -184,7 +199,7 @@ void UsedDirectories::ReleaseIdleLocks(const Key& first_key) {
     auto& [key, use] = *entry;
     const bool is_idle =
         !std::exchange(use.is_recent, false) && FindUse(key, use) == PathUse::kNone;
-    entry = is_idle ? uses_.erase(entry) : std::next(entry);
+    entry = is_idle ? EraseUse(entry) : std::next(entry);
   }
   if (entry != uses_.end()) {
     idle_timer_.Start(kIdleCheckBatchInterval,

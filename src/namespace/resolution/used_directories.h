@@ -90,7 +90,11 @@ class UsedDirectories {
     bool is_recent = true;  // Since the last idle check.
   };
 
+  using Uses = std::map<Key, Use, KeyOrder>;
+
   bool IsKnownAsVerified(const Directory& directory) const;
+  Use* FindLevel(const KeyOrder::View& level);
+  Uses::iterator EraseUse(Uses::iterator entry);
   // Requests the lock if the directory is not in use yet.
   Use& FindOrLock(const KeyOrder::View& level);
   Task<> AcquireLock(records::RecordKey directory, Use& use);
@@ -102,7 +106,9 @@ class UsedDirectories {
   names::NameService& names_;
   const HandleTable& handles_;
   const RecoveryGate& gate_;
-  std::map<Key, Use, KeyOrder> uses_;
+  Uses uses_;
+  // The newest use of each directory, unless that has ended. It saves the search of the tree.
+  boost::unordered_flat_map<records::RecordKey, Uses::value_type*> newest_uses_;
   // The directories for which IsVerified has been true since the last release or idle check, with a
   // hash of their paths and ancestors. It saves a search of `uses_` for each level.
   boost::unordered_flat_map<records::RecordKey, std::uint64_t> verified_directories_;

@@ -44,6 +44,14 @@ Caching GetAllowedCaching(LeaseTable& table, LeasedFile& file, const HandleClaim
                           const LeaseRequest& request, const LeaseEntry* own_entry) {
   FileClaims& claims = *handle.file;
   const Caching own_caching = own_entry != nullptr ? own_entry->lease.GetEnforcedCaching() : kNone;
+  if (claims.change_count > 0 || handle.has_missed_change ||
+      HasAny(file.GetEnforcedCaching() - own_caching, kWrite) ||
+      table.GetHistory().IsContended(file.key, table.GetEnvironment().scheduler.GetTime())) {
+    return kNone;
+  }
+  // The remaining checks can visit each handle of the file.
+  Caching allowed = file.claim.GetAvailable();
+  if (allowed == kNone) return kNone;
   if (file.may_have_locks)
     file.may_have_locks = std::ranges::any_of(claims.handles, &HandleClaim::HasLocks);
   const auto prevents_caching = [range =
@@ -52,13 +60,7 @@ Caching GetAllowedCaching(LeaseTable& table, LeasedFile& file, const HandleClaim
            (other.ranges && range.length > 0 &&
             other.ranges->HasLockConflict({}, {range, locking::RangeMode::kExclusive}));
   };
-  if ((file.may_have_locks && std::ranges::any_of(claims.handles, prevents_caching)) ||
-      claims.change_count > 0 || handle.has_missed_change ||
-      HasAny(file.GetEnforcedCaching() - own_caching, kWrite) ||
-      table.GetHistory().IsContended(file.key, table.GetEnvironment().scheduler.GetTime())) {
-    return kNone;
-  }
-  Caching allowed = file.claim.GetAvailable();
+  if (file.may_have_locks && std::ranges::any_of(claims.handles, prevents_caching)) return kNone;
   if (file.may_have_locks) allowed = allowed - kWrite;
   if (IsStream(file.key) && !CanCacheStreamHandle(table, file.key)) allowed = allowed - kHandle;
   const auto excludes_write_caching = [&](const HandleClaim& other) {

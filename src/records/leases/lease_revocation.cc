@@ -1,7 +1,9 @@
 #include "records/leases/lease_revocation.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
+#include <ranges>
 
 #include <xxhash.h>
 
@@ -45,14 +47,30 @@ std::vector<RecordKey> ListAffectedStreams(const LeaseTable& table, const Record
   return {file->cached_streams.begin(), file->cached_streams.end()};
 }
 
-// Returns false if no lease that `revocation` concerns has a backup.
-bool WithdrawBackups(LeaseTable& table, const RecordKey& key, const Revocation& revocation) {
-  const LeasedFile* file = table.FindFile(key);
-  if (file == nullptr || file->backup_count == 0) return false;
+using Leases = absl::InlinedVector<LeaseEntry*, 8>;
+
+// Returns the leases for which MustRevoke holds, the oldest first. A popular file keeps hundreds of
+// leases that earlier breaks have ended, so the search starts with the newest, and stops early.
+Leases ListRevokedLeases(LeaseTable& table, LeasedFile& file, const Revocation& revocation) {
+  Leases leases;
+  std::size_t examined_count = 0;
+  int remaining_count = file.CountEnforcements(revocation.cause);
+  for (auto entry = file.leases.rbegin(); entry != file.leases.rend() && remaining_count > 0;
+       ++entry, ++examined_count) {
+    remaining_count -=
+        std::popcount(ToInteger(entry->lease.GetEnforcedCaching() & revocation.cause));
+    if (MustRevoke(*entry, revocation)) leases.push_back(&*entry);
+  }
+  table.GetEnvironment().counters.Increment("leases.examined_for_breaks", examined_count);
+  std::ranges::reverse(leases);
+  return leases;
+}
+
+// Returns false if none of `leases` has a backup.
+bool WithdrawBackups(LeaseTable& table, const Leases& leases) {
   bool has_backup = false;
-  for (const LeaseEntry& entry : file->leases) {
-    if (!MustRevoke(entry, revocation)) continue;
-    for (const LeaseHandle& handle : entry.handles) {
+  for (const LeaseEntry* entry : leases) {
+    for (const LeaseHandle& handle : entry->handles) {
       if (handle.is_backed_up) table.WithdrawBackup(handle);
       has_backup |= handle.is_backed_up;  // A withdrawal from a dead node ends at once.
     }
@@ -61,14 +79,14 @@ bool WithdrawBackups(LeaseTable& table, const RecordKey& key, const Revocation& 
 }
 
 // Returns true if `revocation` must wait for the client of a disconnected handle.
-bool AwaitsReconnection(LeaseTable& table, const LeasedFile& file, const Revocation& revocation) {
+bool AwaitsReconnection(LeaseTable& table, const LeasedFile& file, const Leases& leases,
+                        const Revocation& revocation) {
   // Nobody waits for a break of read caching.
   if (revocation.cause == kRead && !HasAny(file.GetEnforcedCaching(), kWrite)) return false;
-  return std::ranges::any_of(file.leases, [&](const LeaseEntry& entry) {
-    return MustRevoke(entry, revocation) &&
-           std::ranges::any_of(entry.handles, [&](const LeaseHandle& handle) {
-             return table.IsReconnectionExpected(handle);
-           });
+  return std::ranges::any_of(leases, [&](const LeaseEntry* entry) {
+    return std::ranges::any_of(entry->handles, [&](const LeaseHandle& handle) {
+      return table.IsReconnectionExpected(handle);
+    });
   });
 }
 
@@ -88,8 +106,9 @@ bool HasLeaseConflict(const LeaseTable& table, const RecordKey& key, const Revoc
   const LeasedFile* file = table.FindFile(key);
   if (file != nullptr && AwaitsStreamClose(*file, revocation)) return true;
   if (file == nullptr || !HasAny(file->GetEnforcedCaching(), revocation.cause)) return false;
-  return std::ranges::any_of(
-      file->leases, [&](const LeaseEntry& entry) { return MustRevoke(entry, revocation); });
+  return std::ranges::any_of(file->leases | std::views::reverse, [&](const LeaseEntry& entry) {
+    return MustRevoke(entry, revocation);
+  });
 }
 
 Task<> RevokeLeases(LeaseTable& table, RecordKey key, Revocation revocation, bool is_remote) {
@@ -121,31 +140,30 @@ Task<> StartBreaks(LeaseTable& table, RecordKey key, Revocation revocation, bool
   // If this node died after a conflicting operation, and before its client is notified, a backup
   // would restore the lease.
   LeasedFile* file = table.FindFile(key);
+  Leases leases;
   for (; file != nullptr; file = table.FindFile(key)) {
     // A claim that is only retained would keep write caching from other nodes.
     if (is_remote)
       file->claim.Withhold(file->leases.empty() && file->request_count == 0 ? kAll
                                                                             : revocation.revoked);
-    if (AwaitsReconnection(table, *file, revocation)) {
+    leases = ListRevokedLeases(table, *file, revocation);
+    if (AwaitsReconnection(table, *file, leases, revocation)) {
       co_await SleepFor(table.GetEnvironment().scheduler, kReconnectionPollInterval);
       continue;
     }
-    const bool awaits_arrival = std::ranges::any_of(file->leases, [&](const LeaseEntry& entry) {
-      return entry.is_arriving && MustRevoke(entry, revocation);
-    });
-    if (!awaits_arrival && !WithdrawBackups(table, key, revocation)) break;
+    const bool awaits_arrival = std::ranges::any_of(leases, &LeaseEntry::is_arriving);
+    if (!awaits_arrival && !WithdrawBackups(table, leases)) break;
     co_await file->change.Wait();
   }
   if (file == nullptr) co_return;
   bool has_notified = false;
-  for (LeaseEntry& entry : file->leases) {
-    if (!MustRevoke(entry, revocation)) continue;
-    if (revocation.is_for_restoration && !entry.lease.GetState().is_breaking &&
-        RetainOnlyHandleCaching(table, entry)) {
+  for (LeaseEntry* entry : leases) {
+    if (revocation.is_for_restoration && !entry->lease.GetState().is_breaking &&
+        RetainOnlyHandleCaching(table, *entry)) {
       continue;
     }
-    has_notified |= !entry.lease.GetState().is_breaking;
-    table.ChangeLease(entry, [&](FileLease& lease) { return lease.Revoke(revocation.revoked); });
+    has_notified |= !entry->lease.GetState().is_breaking;
+    table.ChangeLease(*entry, [&](FileLease& lease) { return lease.Revoke(revocation.revoked); });
   }
   if (has_notified) table.GetHistory().CountBreak(key, table.GetEnvironment().scheduler.GetTime());
   table.UpdateFile(*file);
@@ -158,8 +176,9 @@ Task<> WaitForAcknowledgements(LeaseTable& table, RecordKey key, Revocation revo
     return entry.lease.GetState().is_breaking && IsAffected(entry, revocation);
   };
   for (LeasedFile* file = table.FindFile(key);
-       file != nullptr &&
-       (std::ranges::any_of(file->leases, is_awaited) || AwaitsStreamClose(*file, revocation));
+       file != nullptr && ((file->breaking_count > 0 &&
+                            std::ranges::any_of(file->leases | std::views::reverse, is_awaited)) ||
+                           AwaitsStreamClose(*file, revocation));
        file = table.FindFile(key)) {
     co_await file->change.Wait();
   }

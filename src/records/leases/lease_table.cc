@@ -22,11 +22,30 @@ Caching LeasedFile::GetEnforcedCaching() const {
   return caching;
 }
 
+int LeasedFile::CountEnforcements(Caching caching) const {
+  int count = 0;
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (HasAny(caching, kCachingKinds[index])) count += counts[index];
+  }
+  return count;
+}
+
 void LeasedFile::CountLease(const FileLease& lease, int amount) {
   for (std::size_t index = 0; index < counts.size(); ++index) {
     if (HasAny(lease.GetEnforcedCaching(), kCachingKinds[index])) counts[index] += amount;
   }
   if (lease.IsOplock() && lease.GetState().caching != kNone) oplock_count += amount;
+  if (lease.GetState().is_breaking) breaking_count += amount;
+}
+
+std::size_t LeaseTable::LeaseKeyHash::operator()(const LeaseKey& key) const {
+  return absl::HashOf(key.client, key.key);
+}
+
+std::span<LeaseEntry* const> LeaseTable::FindLeases(const LeaseKey& key) const {
+  const auto leases = leases_by_key_.find(key);
+  if (leases == leases_by_key_.end()) return {};
+  return leases->second;
 }
 
 void LeaseTable::SetStreamCached(const RecordKey& stream, bool is_cached) {
@@ -44,10 +63,9 @@ void LeaseTable::SetStreamCached(const RecordKey& stream, bool is_cached) {
 
 Result<Caching> LeaseTable::Acknowledge(const LeaseKey& key, Caching retained) {
   LeaseEntry* selected = nullptr;
-  for (auto [entry, end] = leases_by_key_.equal_range(key); entry != end; ++entry) {
-    if (entry->second->is_arriving) continue;
-    if (selected == nullptr || entry->second->lease.GetState().is_breaking)
-      selected = entry->second;
+  for (LeaseEntry* const entry : FindLeases(key)) {
+    if (entry->is_arriving) continue;
+    if (selected == nullptr || entry->lease.GetState().is_breaking) selected = entry;
   }
   if (selected == nullptr) return Fail(Status::kObjectNameNotFound);
   return AcknowledgeEntry(*selected, retained);
@@ -120,9 +138,9 @@ void LeaseTable::RemoveHandle(HandleClaim& handle) {
     if (entry->handles.empty()) {
       file.CountLease(entry->lease, -1);
       if (const auto& key = entry->lease.GetState().key) {
-        const auto is_entry = [entry](const auto& other) { return other.second == entry; };
-        leases_by_key_.erase(
-            std::find_if(leases_by_key_.lower_bound(*key), leases_by_key_.end(), is_entry));
+        const auto leases = leases_by_key_.find(*key);
+        leases->second.erase(std::ranges::find(leases->second, entry));
+        if (leases->second.empty()) leases_by_key_.erase(leases);
       }
       file.leases.erase(entry->position);
     } else if (std::ranges::none_of(entry->handles, &LeaseHandle::CanWrite)) {
@@ -159,8 +177,8 @@ std::span<const LeaseHandle> LeaseTable::GetHandles(const HandleClaim& handle) {
 }
 
 const HandleClaim* LeaseTable::FindHandle(const LeaseKey& key) const {
-  const auto entry = leases_by_key_.find(key);
-  return entry == leases_by_key_.end() ? nullptr : entry->second->handles.front().claim;
+  const std::span leases = FindLeases(key);
+  return leases.empty() ? nullptr : leases.front()->handles.front().claim;
 }
 
 void LeaseTable::EndCaching(const HandleClaim& handle) {
@@ -223,7 +241,7 @@ LeaseEntry& LeaseTable::AddLease(LeasedFile& file, const FileLease& lease) {
   LeaseEntry& entry = file.leases.emplace_back(file, lease);
   entry.position = std::prev(file.leases.end());
   file.CountLease(lease, 1);
-  if (const auto& key = lease.GetState().key) leases_by_key_.emplace(*key, &entry);
+  if (const auto& key = lease.GetState().key) leases_by_key_[*key].push_back(&entry);
   return entry;
 }
 

@@ -7,7 +7,8 @@
 #include <set>
 #include <span>
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -63,6 +64,8 @@ struct LeaseEntry {
 struct LeasedFile {
   // Returns all that any lease enforces.
   Caching GetEnforcedCaching() const;
+  // Returns the sum, over the kinds in `caching`, of the leases that enforce that kind.
+  int CountEnforcements(Caching caching) const;
   void CountLease(const FileLease& lease, int amount);
 
   RecordKey key;
@@ -71,6 +74,7 @@ struct LeasedFile {
   std::list<LeaseEntry> leases;
   std::array<int, 3> counts{};  // Of the leases that enforce each kind of caching.
   int oplock_count = 0;         // Of those with any caching.
+  int breaking_count = 0;       // Of the leases that await an acknowledgement.
   int backup_count = 0;         // Of the handles that are backed up.
   int request_count = 0;        // The opens in progress that will ask for a lease.
   std::map<const HandleClaim*, LeaseKey> truncation_keys;  // Of those opens that truncate.
@@ -186,6 +190,11 @@ class LeaseTable {
   void UpdateFile(LeasedFile& file);
 
  private:
+  struct LeaseKeyHash {
+    std::size_t operator()(const LeaseKey& key) const;
+  };
+
+  std::span<LeaseEntry* const> FindLeases(const LeaseKey& key) const;
   Result<Caching> AcknowledgeEntry(LeaseEntry& entry, Caching retained);
   void ScheduleBreakCheck(LeaseEntry& entry);
   void CheckBreak(LeaseEntry& entry, Time previous_time);
@@ -204,8 +213,9 @@ class LeaseTable {
   BreakHistory history_;
   std::size_t closing_stream_count_ = 0;
   boost::unordered_flat_map<RecordKey, std::unique_ptr<LeasedFile>> files_;
-  // A key has several leases only if moves have united connections of one client.
-  absl::btree_multimap<LeaseKey, LeaseEntry*> leases_by_key_;
+  // A key has several leases only if moves have united connections of one client. Never iterated:
+  // its hash is seeded, because clients choose the keys.
+  absl::flat_hash_map<LeaseKey, absl::InlinedVector<LeaseEntry*, 1>, LeaseKeyHash> leases_by_key_;
   std::deque<std::pair<Time, RecordKey>> retentions_;  // In time order.
   Timer retention_timer_{environment_.scheduler};
 };

@@ -5,8 +5,8 @@
 #include <span>
 #include <string_view>
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/status.h"
 #include "frontend/smb/wire/message_protection.h"
@@ -57,7 +57,7 @@ class FrameCodec {
   bool DecryptFrame(std::string_view payload, RequestFrame& frame);
   void VerifySignatures(RequestFrame& frame);
 
-  boost::unordered_flat_map<std::uint64_t, SessionKeys> keys_;  // By session ID.
+  boost::container::small_flat_map<std::uint64_t, SessionKeys, 1> keys_;  // By session ID.
 };
 
 }  // namespace godwit::frontend::smb

@@ -91,6 +91,32 @@ TEST_F(LeaseTest, HandleThatLeftTheNodeDuringAnOpenPreventsWriteCaching) {
       HasAny(records::GrantLease(GetLeases(1), {grant->claim}, request)->caching, Caching::kWrite));
 }
 
+TEST_F(LeaseTest, BreakExaminesNoLeaseThatEarlierBreaksHaveEnded) {
+  constexpr std::size_t kRoundCount = 20;
+  const Handle writer = OpenLeased(2, Caching::kNone);
+  for (std::size_t round = 0; round < kRoundCount; ++round) {
+    const Handle reader = OpenLeased(1, Caching::kRead);
+    ASSERT_EQ(GetCaching(reader), Caching::kRead);
+    ASSERT_TRUE(simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange)));
+    EXPECT_EQ(GetCaching(reader), Caching::kNone);
+    simulation.RunFor(60s);  // Frequent breaks would suspend the file's leases.
+  }
+  EXPECT_EQ(GetLeases(1).GetEnvironment().counters.GetCount("leases.examined_for_breaks"),
+            kRoundCount);
+}
+
+TEST_F(LeaseTest, BreakFindsEachLeaseAmongThoseWithoutCaching) {
+  const Handle writer = OpenLeased(2, Caching::kNone);
+  std::vector<Handle> readers;
+  for (int index = 0; index < 5; ++index) {
+    readers.push_back(OpenLeased(1, Caching::kRead));
+    ASSERT_EQ(GetCaching(readers.back()), Caching::kRead);
+    OpenLeased(1, Caching::kNone);
+  }
+  EXPECT_TRUE(simulation.RunTask(writer.service.ReserveRange(writer.claim, kWriteRange)));
+  for (const Handle reader : readers) EXPECT_EQ(GetCaching(reader), Caching::kNone);
+}
+
 TEST_F(LeaseTest, OriginTimesOutItsClient) {
   const Handle holder = OpenLeased(1, Caching::kAll);
   const Future opening(StartOpen(2, Caching::kRead));

@@ -1,12 +1,11 @@
 #include "platform/runtime/allocator.h"
 
-#include <array>
 #include <cstdint>
 
 #include <mimalloc.h>
-#include <sys/mman.h>
 
 #include "platform/runtime/block_cache.h"
+#include "platform/runtime/huge_page_advisor.h"
 
 namespace godwit::platform {
 
@@ -19,23 +18,11 @@ enum class CacheState : std::uint8_t { kUnused, kOpen, kClosed };
 constinit thread_local BlockCache cache;
 constinit thread_local CacheState cache_state = CacheState::kUnused;
 
-// A thread's heap consists of such segments, which are aligned to their size.
-constexpr std::uintptr_t kSegmentSize = std::uintptr_t{32} << 20;
-// The indexes of the segments that have been advised, modulo the array's size.
-using AdvisedSegments = std::array<std::uintptr_t, 256>;
-constinit thread_local AdvisedSegments* advised_segments = nullptr;  // Null without huge pages.
-
-void AdviseHugePages(void* block) {
-  const auto address = reinterpret_cast<std::uintptr_t>(block);
-  const std::uintptr_t index = address / kSegmentSize;
-  if (std::exchange((*advised_segments)[index % advised_segments->size()], index) == index) return;
-  madvise(static_cast<char*>(block) - address % kSegmentSize, kSegmentSize, MADV_HUGEPAGE);
-}
+constinit thread_local HugePageAdvisor* advisor = nullptr;
 
 [[gnu::noinline]] void* AllocateFromHeap(std::size_t size) {
   void* const block = mi_new(size);
-  // A larger block can have a mapping of its own size.
-  if (advised_segments != nullptr && size <= kSegmentSize / 4) AdviseHugePages(block);
+  if (advisor != nullptr) advisor->HandleAllocation(block, size);
   return block;
 }
 
@@ -84,9 +71,9 @@ void UseHugePages() {
   // By default a thread's first segment is mapped in parts that are smaller than a huge page.
   const auto delay = mi_option_get(mi_option_eager_commit_delay);
   mi_option_set(mi_option_eager_commit_delay, 0);
-  advised_segments = new AdvisedSegments();
+  advisor = new HugePageAdvisor();
   mi_option_set(mi_option_eager_commit_delay, delay);
-  AdviseHugePages(advised_segments);
+  advisor->StartThread();
 }
 
 void ReleaseFreeMemory() {

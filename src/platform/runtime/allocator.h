@@ -7,8 +7,7 @@ namespace godwit::platform {
 // Makes the process reuse the memory of large frames, instead of faulting it in for each.
 void ConfigureAllocator();
 
-// Asks the kernel to back the calling thread's heap with transparent huge pages, which make
-// cache misses cheaper; see journal/processor-time.md. Requires: the thread has allocated nothing.
+// Gives the calling thread's heap a HugePageAdvisor. Requires: the thread has allocated nothing.
 void UseHugePages();
 
 // Returns the free memory of the calling thread, and of threads that have exited, to the kernel.

@@ -3,12 +3,16 @@
 #include <cstdint>
 #include <filesystem>
 #include <fstream>
+#include <memory>
 #include <sstream>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include "platform/runtime/huge_page_advisor.h"
 
 namespace godwit::platform {
 namespace {
@@ -41,6 +45,30 @@ TEST(AllocatorTest, OnlyTheSelectedThreadUsesHugePagesAndInAllSegments) {
     }
     std::thread([] { EXPECT_FALSE(IsAdvised(std::vector<char>(100'000).data())); }).join();
   }).join();
+}
+
+TEST(AllocatorTest, AnotherThreadFaultsTheNextHugePageIn) {
+  constexpr std::size_t kPageSize = HugePageAdvisor::kPageSize;
+  constexpr std::size_t kSegmentSize = 16 * kPageSize;
+  void* mapping = mmap(nullptr, 2 * kSegmentSize, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS, /*fd=*/-1, /*offset=*/0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  if (madvise(mapping, 0, MADV_POPULATE_WRITE) != 0) GTEST_SKIP() << "it needs Linux 5.14";
+  std::size_t mapping_size = 2 * kSegmentSize;
+  char* const segment =
+      static_cast<char*>(std::align(kSegmentSize, kSegmentSize, mapping, mapping_size));
+  const auto is_resident = [segment](std::size_t page_index) {
+    unsigned char flags = 0;
+    return mincore(segment + page_index * kPageSize, 1, &flags) == 0 && (flags & 1) != 0;
+  };
+  static HugePageAdvisor* const advisor = new HugePageAdvisor();
+  advisor->StartThread();
+  segment[4 * kPageSize] = 'x';
+  advisor->HandleAllocation(segment + 3 * kPageSize, 100);
+  while (!is_resident(5)) std::this_thread::yield();
+  EXPECT_EQ(segment[4 * kPageSize], 'x');
+  EXPECT_FALSE(is_resident(3));
+  EXPECT_FALSE(is_resident(6));
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ void IoThreadPool::SetActiveThreadCount(std::size_t count) {
   }
   if (!observer_) return;
   if (active_count_ == 0 || threads_.size() < kMinThreadCountForPolling) return observer_({});
-  observer_({&threads_.front()->loop, should_offload_jobs_});
+  observer_({is_first_thread_busier_ ? nullptr : &threads_.front()->loop, should_offload_jobs_});
 }
 
 Task<> IoThreadPool::AwaitInputBacklog() {
@@ -138,6 +138,7 @@ void IoThreadPool::AdaptToLoad() {
     const double thread_load = take_load(thread->loop, thread->sampled_busy_time);
     load.max_thread = std::max(load.max_thread, thread_load);
     load.thread_sum += thread_load;
+    if (thread == threads_.front()) is_first_thread_busier_ = thread_load > load.owner;
   }
   should_offload_jobs_ = active_count_ > 0 &&
                          load.owner > (should_offload_jobs_ ? kOffloadingStopLoad : kSaturatedLoad);

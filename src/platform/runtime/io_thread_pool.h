@@ -34,7 +34,8 @@ class IoThreadPool {
  public:
   // What the owner can hand to other threads at present.
   struct Relief {
-    // The loop of a thread that usually polls, so that a Post to it costs no wake-up; or null.
+    // The loop of a thread that usually polls, so that a Post to it costs no wake-up. Null unless
+    // that thread is less busy than the owner.
     EventLoop* polling_loop = nullptr;
     // The owner is saturated even without the sockets, and there are spare cores.
     bool should_offload_jobs = false;
@@ -94,6 +95,7 @@ class IoThreadPool {
   std::unique_ptr<MovableIoLoop> peer_loop_;  // Null without threads.
   std::size_t active_count_ = 0;
   bool should_offload_jobs_ = false;
+  bool is_first_thread_busier_ = false;  // Than the owner.
   Time sample_time_;
   Duration sampled_busy_time_{};
   Timer sample_timer_{owner_};

@@ -15,9 +15,12 @@ constexpr Duration kPendingJoinTimeout = 1s;
 constexpr Duration kGroupIdleDelay = 150ms;
 constexpr Duration kMaxGroupDelay = 600ms;
 
-// After a recovery that removed a member, the survivors have a backlog and that member's clients
-// reconnect. The next freeze waits for this multiple of its duration, which grows with the load.
+// After a recovery that removed a member, the survivors have a backlog. The next freeze waits for
+// this multiple of its duration, which grows with the load. But a node that has taken over the
+// member's address has two nodes' clients until then, so beyond kLongFailoverDelay it grows slowly.
 constexpr int kFailoverDelayFactor = 30;
+constexpr Duration kLongFailoverDelay = 400ms;
+constexpr int kLongFailoverDelayFactor = 3;
 constexpr Duration kMaxFailoverDelay = 1500ms;
 
 // The readmission delay doubles with each further removal within the window.
@@ -56,7 +59,10 @@ void Admission::HandleRecoveryCompletion() {
   const std::optional<Time> start_time = std::exchange(failover_start_time_, std::nullopt);
   if (!start_time) return;
   const Time now = node_.GetTime();
-  admission_time_ = now + std::min(kFailoverDelayFactor * (now - *start_time), kMaxFailoverDelay);
+  const Duration duration = now - *start_time;
+  admission_time_ =
+      now + std::min({kFailoverDelayFactor * duration,
+                      kLongFailoverDelay + kLongFailoverDelayFactor * duration, kMaxFailoverDelay});
 }
 
 void Admission::HandleTick() {

@@ -282,17 +282,21 @@ TEST(AdmissionTest, AdmitsNoJoinerDuringRecovery) {
   EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 50ms));
 }
 
-TEST(AdmissionTest, DelaysReadmissionInProportionToTheFailover) {
-  TestCluster cluster(3);
-  cluster.StartAllNodes();
-  cluster.completes_recoveries = false;
-  cluster.CrashNode(2);
-  ASSERT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
-  cluster.StartNode(2);
-  cluster.RunFor(30ms);
-  cluster.GetDaemon(0).membership->HandleRecoveryCompletion(cluster.latest_view.generation);
-  EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, 850ms));
-  EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 500ms));
+TEST(AdmissionTest, DelayOfReadmissionGrowsWithTheFailover) {
+  for (const auto& [failover_duration, expected_delay] :
+       {std::pair{10ms, 300ms}, {30ms, 490ms}, {200ms, 1000ms}, {600ms, 1500ms}}) {
+    SCOPED_TRACE(failover_duration / 1ms);
+    TestCluster cluster(3);
+    cluster.StartAllNodes();
+    cluster.completes_recoveries = false;
+    cluster.CrashNode(2);
+    ASSERT_TRUE(cluster.WaitForMembers({0, 1}, 1s));
+    cluster.StartNode(2);
+    cluster.RunFor(failover_duration);
+    cluster.GetDaemon(0).membership->HandleRecoveryCompletion(cluster.latest_view.generation);
+    EXPECT_FALSE(cluster.WaitForMembers({0, 1, 2}, expected_delay - 50ms));
+    EXPECT_TRUE(cluster.WaitForMembers({0, 1, 2}, 300ms));
+  }
 }
 
 TEST(AdmissionTest, MemberLearnsOfAViewWithoutReadingTheStorage) {

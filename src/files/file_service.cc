@@ -283,8 +283,11 @@ Task<Result<FileInfo>> FileService::CheckPathAccess(const Tree& tree, std::strin
   return context_->attributes.CheckPathAccess(tree, path, access);
 }
 
-Task<Status> FileService::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
-  return context_->attributes.CheckHandleAccess(handle, tree, is_creator);
+Task<Result<std::optional<FileInfo>>> FileService::CheckHandleAccess(Handle& handle,
+                                                                     const Tree& tree,
+                                                                     bool is_creator,
+                                                                     AccessMask path_access) {
+  return context_->attributes.CheckHandleAccess(handle, tree, is_creator, path_access);
 }
 
 Task<Result<SpaceUsage>> FileService::GetSpaceUsage(const Tree& tree) {

@@ -155,8 +155,11 @@ class FileService {
   Task<Result<access::DescriptorPointer>> QueryDescriptor(
       Handle& handle);  // Needs kReadPermissions.
   // Fails with kAccessDenied unless the user of `tree` still has the handle's access to its file,
-  // which may have lost its name. Only the share can restrict the file's creator.
-  Task<Status> CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator);
+  // which may have lost its name. Only the share can restrict the file's creator. `path_access` is
+  // what an open for a restoration has just found, or kNone. Returns the result of QueryInfo if the
+  // same storage calls have given it.
+  Task<Result<std::optional<FileInfo>>> CheckHandleAccess(Handle& handle, const Tree& tree,
+                                                          bool is_creator, AccessMask path_access);
   // Needs kWritePermissions for the DACL, and kWriteOwner for the owner or the group.
   Task<Status> SetDescriptor(Handle& handle, access::DescriptorUpdate update);
 

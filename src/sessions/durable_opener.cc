@@ -147,23 +147,24 @@ Task<Result<OpenedFile>> DurableOpener::Reconnect(TreeId tree_id, std::string_vi
   DurableService::Message::Locate query;
   query.set_id(ToInteger(request.handle_id));
   query.set_user_sid(session_.user.sid);
-  const auto handle = co_await AcquireHandle(tree_id, std::move(query), std::string(path));
-  if (!handle) {
+  const auto acquired = co_await AcquireHandle(tree_id, std::move(query), std::string(path));
+  if (!acquired) {
     co_await lease_.WaitUntilValid();
-    co_return Fail(handle.error() == kHandleAttached ? Status::kObjectNameNotFound
-                                                     : handle.error());
+    co_return Fail(acquired.error() == kHandleAttached ? Status::kObjectNameNotFound
+                                                       : acquired.error());
   }
-  (*handle)->UpdatePaths(files_);
-  Status status = CheckReconnection(**handle, request);
+  DurableHandle& handle = *acquired->handle;
+  handle.UpdatePaths(files_);
+  Status status = CheckReconnection(handle, request);
   // Without handle caching, a client learns of no rename or replacement.
-  if (status == Status::kSuccess && request.lease_key && (*handle)->HasCaching(Caching::kHandle)) {
+  if (status == Status::kSuccess && request.lease_key && handle.HasCaching(Caching::kHandle)) {
     const auto tree = co_await trees_.Find(tree_id);
     if (tree) {
-      status = co_await CheckReconnectionPath(files_, **tree, (*handle)->durability.path(),
-                                              (*handle)->claim->file->key.inode, path);
+      status = co_await CheckReconnectionPath(files_, **tree, handle.durability.path(),
+                                              handle.claim->file->key.inode, path);
     }
   }
-  co_return co_await ConnectHandle(tree_id, *handle, status);
+  co_return co_await ConnectHandle(tree_id, *acquired, status);
 }
 
 Task<> DurableOpener::AnnounceReconnections(records::Guid client) {
@@ -204,12 +205,14 @@ bool DurableOpener::MayHaveListing(HandleId handle_id) const {
   return handles_.FindDurable(handle_id)->durability.may_have_listing();
 }
 
-Task<Result<DurableHandlePointer>> DurableOpener::AcquireHandle(
+Task<Result<DurableOpener::AcquiredHandle>> DurableOpener::AcquireHandle(
     TreeId tree_id, proto::durable::Message_Locate query, std::optional<std::string> path) {
   const auto tree = co_await trees_.Find(tree_id);
   if (!tree) co_return Fail(tree.error());
   HandleMover::Target target{*tree, trees_.GetShareName(tree_id), std::move(path)};
-  co_return co_await durable_service_.GetMover().AcquireHandle(std::move(query), std::move(target));
+  const auto handle = co_await durable_service_.GetMover().AcquireHandle(std::move(query), target);
+  if (!handle) co_return Fail(handle.error());
+  co_return AcquiredHandle{*handle, target.path_access, *tree};
 }
 
 Task<> DurableOpener::AwaitBackup(DurableHandlePointer handle) {
@@ -268,8 +271,8 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
       co_return Fail(acquired.error() == kHandleAttached ? Status::kDuplicateObjectId
                                                          : acquired.error());
     }
-    handle = *acquired;
-    file = co_await ConnectHandle(tree_id, handle, check_lease(*handle));
+    handle = acquired->handle;
+    file = co_await ConnectHandle(tree_id, *acquired, check_lease(*handle));
     if (!file) co_return file;
   }
   session_.environment.counters.Increment("durable.replayed_creates");
@@ -281,8 +284,9 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
   co_return file;
 }
 
-Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHandlePointer handle,
+Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, AcquiredHandle acquired,
                                                       Status status) {
+  const DurableHandlePointer& handle = acquired.handle;
   DurableTable& table = GetDurableTable();
   const auto tree = co_await trees_.Find(tree_id);
   if (status == Status::kSuccess && !tree) status = tree.error();
@@ -297,8 +301,11 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
   if (status == Status::kSuccess) {
     const files::Handle& file = *handle->handle;
     if (handle->has_moved || *file.tree->token != *SelectTree(**tree, file.access).token) {
-      status = co_await files_.CheckHandleAccess(*handle->handle, **tree,
-                                                 handle->durability.is_creator());
+      const auto checked = co_await files_.CheckHandleAccess(
+          *handle->handle, **tree, handle->durability.is_creator(),
+          *tree == acquired.tree ? acquired.path_access : files::AccessMask::kNone);
+      if (!checked) status = checked.error();
+      if (checked && *checked) info = **checked;
       handle->is_discarded |= status == Status::kAccessDenied;
     }
     // See HandleCloser::CloseOrphanedHandles.
@@ -307,9 +314,9 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, DurableHan
       if (file.has_set_delete_pending)
         std::ignore = co_await files_.SetDeletePending(*handle->handle, false);
     }
-    if (status == Status::kSuccess && !handle->is_discarded)
+    if (status == Status::kSuccess && !handle->is_discarded && !info)
       info = co_await files_.QueryInfo(*handle->handle);
-    if (!info) status = Status::kObjectNameNotFound;
+    if (!info || handle->is_discarded) status = Status::kObjectNameNotFound;
   }
   if (status == Status::kSuccess && handle->durability.is_persistent())
     co_await table.GetBackups().Synchronize(handle);

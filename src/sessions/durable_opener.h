@@ -53,19 +53,24 @@ class DurableOpener {
   bool MayHaveListing(HandleId handle_id) const;  // Requires: the handle is durable.
 
  private:
+  struct AcquiredHandle {
+    std::shared_ptr<DurableHandle> handle;  // It is busy.
+    // See FileService::CheckHandleAccess. It holds only for `tree`.
+    files::AccessMask path_access = files::AccessMask::kNone;
+    files::TreePointer tree;
+  };
+
   DurableTable& GetDurableTable() const;
-  Task<Result<std::shared_ptr<DurableHandle>>> AcquireHandle(TreeId tree_id,
-                                                             proto::durable::Message_Locate query,
-                                                             std::optional<std::string> path = {});
+  Task<Result<AcquiredHandle>> AcquireHandle(TreeId tree_id, proto::durable::Message_Locate query,
+                                             std::optional<std::string> path = {});
   Task<> AwaitBackup(std::shared_ptr<DurableHandle> handle);
   void AddDurableHandle(HandleId handle_id, proto::handover::Durability durability);
   Task<Result<OpenedFile>> ReplayCreate(TreeId tree_id, const files::OpenOptions& options,
                                         const std::string& create_id, bool awaits_create);
   Task<Result<OpenedFile>> ExecuteOpen(TreeId tree_id, std::string_view path,
                                        files::OpenOptions options, DurableRequest request);
-  // Takes a busy handle. Gives it back, and fails, unless `status` is kSuccess.
-  Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, std::shared_ptr<DurableHandle> handle,
-                                         Status status);
+  // Gives the handle back, and fails, unless `status` is kSuccess.
+  Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, AcquiredHandle acquired, Status status);
 
   SessionState& session_;
   membership::NodeLease& lease_;

@@ -197,32 +197,47 @@ Task<Result<FileInfo>> FileAttributes::CheckPathAccess(const Tree& tree, std::st
   });
 }
 
-Task<Status> FileAttributes::CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator) {
+Task<Result<std::optional<FileInfo>>> FileAttributes::CheckHandleAccess(Handle& handle,
+                                                                        const Tree& tree,
+                                                                        bool is_creator,
+                                                                        AccessMask path_access) {
   using enum AccessMask;
   if (const Tree& selected = SelectTree(tree, handle.access); &selected != &tree)
-    co_return co_await CheckHandleAccess(handle, selected, is_creator);
+    co_return co_await CheckHandleAccess(handle, selected, is_creator, path_access);
   const AccessMask access = (handle.access | GetDataAccess(handle)) & kFileAll;
   const access::TokenOptions& user = tree.token->GetOptions();
   if ((handle.tree->token->GetOptions().has_backup_intent && !user.has_backup_intent) ||
       (HasAny(handle.access, kSystemSecurity) && !tree.token->IsPrivileged()) ||
       (tree.options.is_read_only && HasAny(access, kModifyingRights))) {
-    co_return Status::kAccessDenied;
+    co_return Fail(Status::kAccessDenied);
   }
-  if (is_creator) co_return Status::kSuccess;
+  if (is_creator) co_return std::nullopt;
   const HandleTable::Call call(handles_, handle);
   // The file can have lost its path. The parent directory can grant the first two rights.
-  const auto permissions = co_await attribute_jobs_.ReadHandlePermissions(handle);
-  if (!permissions) co_return permissions.error();
+  const bool is_stream = handle.stream != nullptr;
+  FileMetadata metadata;
+  std::optional<FileInfo> file_info;
+  const auto read_file = [&](const ExtendedAttributes& file) {
+    metadata = file.GetMetadata();
+    if (const auto read = ReadFileInfo(file); read && !is_stream) file_info = *read;
+    return ReadPermissions(file);
+  };
+  const auto permissions = co_await attribute_jobs_.RunAttributeJob(
+      handle, read_file, {kNtaclKey, kAccessAclKey, kDosAttributeKey}, ReadOrder::kMetadataFirst,
+      JobLength::kShort);
+  if (!permissions) co_return Fail(permissions.error());
+  if (file_info) data_cache_.RecordMetadata(handle, metadata);
   AccessMask available = kDelete | kReadAttributes | GetOwnAccess(tree, *permissions);
   if (user.is_administrator) available |= access::kAdministratorRights;
-  if (!HasAll(available, access)) co_return Status::kAccessDenied;
+  if (!HasAll(available, access)) co_return Fail(Status::kAccessDenied);
+  if (access != kNone && HasAll(path_access, access)) co_return file_info;
   HandleInfo info = GetHandleInfo(handle);
   const bool is_previous_version = handle.tree->root->protected_paths == nullptr;
-  if (info.is_delete_pending || is_previous_version) co_return Status::kSuccess;
+  if (info.is_delete_pending || is_previous_version) co_return file_info;
   if (handle.stream) info.path.resize(info.path.rfind(':'));
   const auto checked = co_await CheckPathAccess(tree, info.path, access);
-  co_return !checked && checked.error() == Status::kAccessDenied ? Status::kAccessDenied
-                                                                 : Status::kSuccess;
+  if (!checked && checked.error() == Status::kAccessDenied) co_return Fail(Status::kAccessDenied);
+  co_return file_info;
 }
 
 Task<Result<SpaceUsage>> FileAttributes::GetSpaceUsage(const Tree& tree) {

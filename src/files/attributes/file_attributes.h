@@ -52,7 +52,8 @@ class FileAttributes {
 
   Task<Result<FileInfo>> CheckPathAccess(const Tree& tree, std::string_view path,
                                          AccessMask access);
-  Task<Status> CheckHandleAccess(Handle& handle, const Tree& tree, bool is_creator);
+  Task<Result<std::optional<FileInfo>>> CheckHandleAccess(Handle& handle, const Tree& tree,
+                                                          bool is_creator, AccessMask path_access);
   Task<Result<SpaceUsage>> GetSpaceUsage(const Tree& tree);
 
  private:

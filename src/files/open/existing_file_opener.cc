@@ -130,9 +130,14 @@ class ExistingFileOpener::Open {
         co_await owner_.reporter_.ReportStreamChange(handle, name,
                                                      notification::Action::kStreamRemoved);
     }
-    co_return OpenResult{
-        &handle, action, grant->version, GetInfo(),
-        options.needs_maximal_access ? GetMaximalAccess(tree_, location_) : AccessMask::kNone};
+    co_return OpenResult{&handle, action, grant->version, GetInfo(), GetReportedAccess()};
+  }
+
+  AccessMask GetReportedAccess() const {
+    if (!attempt_.options.needs_maximal_access) return AccessMask::kNone;
+    if (!attempt_.options.is_for_restoration) return GetMaximalAccess(tree_, location_);
+    return GrantAccess(tree_, location_, AccessMask::kMaximumAllowed, /*is_reconnection=*/true)
+        .value_or(AccessMask::kNone);
   }
 
   Result<AccessMask> CheckAccess() const {

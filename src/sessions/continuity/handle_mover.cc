@@ -67,23 +67,34 @@ bool IsTransient(Status status) {
          status == Status::kUnexpectedIoError;
 }
 
-// Opens the orphan's file without access, which keeps its directories in use meanwhile. Fails with
-// kPending, or with kObjectNameNotFound if no path of its backup has that file.
-Task<Result<files::Handle*>> OpenOrphanedFile(files::FileService& files, const files::Tree& tree,
-                                              const HandleState& state) {
+// Opens a file without access, which keeps its directories in use meanwhile.
+Task<Result<files::OpenResult>> OpenForRestoration(files::FileService& files,
+                                                   const files::Tree& tree, std::string_view path,
+                                                   files::AccessMask intent) {
+  return files.Open(tree, path,
+                    {.access = intent, .needs_maximal_access = true, .is_for_restoration = true});
+}
+
+files::AccessMask GetIntent(const HandleState& state) {
+  return files::AccessMask{state.access()} & files::AccessMask::kBackupIntent;
+}
+
+bool IsSameFile(const files::Handle& open, const HandleState& state) {
+  return GetFileKey(open) == records::Decode(state.claim().key()) &&
+         open.identity.birth_time == WallTime(Duration(state.birth_time()));
+}
+
+// Fails with kPending, or with kObjectNameNotFound if no path of the orphan's backup has its file.
+Task<Result<files::OpenResult>> OpenOrphanedFile(files::FileService& files, const files::Tree& tree,
+                                                 const HandleState& state) {
   const Durability& durability = state.durability();
   std::vector<std::string_view> paths{durability.path()};
   if (!durability.next_path().empty()) paths.emplace_back(durability.next_path());
-  const auto intent = files::AccessMask{state.access()} & files::AccessMask::kBackupIntent;
   for (const std::string_view path : paths) {
-    const auto opened =
-        co_await files.Open(tree, path, {.access = intent, .is_for_restoration = true});
+    const auto opened = co_await OpenForRestoration(files, tree, path, GetIntent(state));
     if (!opened && IsTransient(opened.error())) co_return Fail(Status::kPending);
     if (!opened) continue;
-    if (GetFileKey(*opened->handle) == records::Decode(state.claim().key()) &&
-        opened->handle->identity.birth_time == WallTime(Duration(state.birth_time()))) {
-      co_return opened->handle;
-    }
+    if (IsSameFile(*opened->handle, state)) co_return opened;
     std::ignore = co_await files.Close(*opened->handle);
   }
   co_return Fail(Status::kObjectNameNotFound);
@@ -92,7 +103,7 @@ Task<Result<files::Handle*>> OpenOrphanedFile(files::FileService& files, const f
 }  // namespace
 
 Task<Result<DurableHandlePointer>> HandleMover::AcquireHandle(Message::Locate query,
-                                                              Target target) {
+                                                              Target& target) {
   const Time deadline = environment_.scheduler.GetTime() + kAcquisitionTimeout;
   for (Duration interval = 250us; environment_.scheduler.GetTime() < deadline;) {
     const DurableHandlePointer handle = FindHandle(query);
@@ -162,9 +173,10 @@ DurableHandlePointer HandleMover::FindHandle(const Message::Locate& query) const
                                      : table_.FindCreate(query.create_id()).value_or(HandleId{}));
 }
 
-Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target& target) {
+Task<Status> HandleMover::FetchHandle(const Message::Locate& query, Target& target) {
   Message request;
   *request.mutable_locate() = query;
+  target.path_access = files::AccessMask::kNone;
   if (const auto status = co_await FetchFromMaster(request, target)) co_return *status;
   environment_.counters.Increment("durable.locate_broadcasts");
   // If an evicted node has a handle that can be restored, the node with the backup says so.
@@ -197,29 +209,31 @@ Task<Status> HandleMover::FetchHandle(const Message::Locate& query, const Target
   if (holder == outcome.responses.end())
     holder = std::ranges::find_if(outcome.responses, is_orphan);
   if (holder != outcome.responses.end()) {
-    co_return co_await RestoreOrphans(holder->first,
-                                      std::move(*holder->second.mutable_handle_set()), target);
+    co_return co_await RestoreOrphans(
+        holder->first, std::move(*holder->second.mutable_handle_set()), target, nullptr);
   }
   co_return outcome.silent_members.empty() ? Status::kObjectNameNotFound : Status::kPending;
 }
 
-Task<std::optional<Status>> HandleMover::FetchFromMaster(const Message& request,
-                                                         const Target& target) {
+Task<std::optional<Status>> HandleMover::FetchFromMaster(const Message& request, Target& target) {
   // Each node gets a part of a dead node's orphans, so this one has some whenever there are many.
   if (!target.path || !backups_.HasOrphans()) co_return std::nullopt;
   const auto file =
-      co_await files_.CheckPathAccess(*target.tree, *target.path, files::AccessMask::kNone);
+      co_await OpenForRestoration(files_, *target.tree, *target.path, files::AccessMask::kNone);
   if (!file) co_return std::nullopt;
-  const records::RecordKey key =
-      records::MakeFileKey(target.tree->options.file_system_id, file->inode);
+  const records::RecordKey key = GetFileKey(*file->handle);
   const NodeId master = files_.GetLockService().GetOrphanGuards().GetMaster(key);
   auto response = co_await poll_.AskMember(master, request, /*needs_lease=*/true);
-  if (FindHandle(request.locate())) co_return Status::kSuccess;
-  if (!response || !response->handle_set().is_sole_copy() ||
-      GetFileKey(response->handle_set()) != key) {
-    co_return std::nullopt;
+  std::optional<Status> status;
+  if (FindHandle(request.locate())) {
+    status = Status::kSuccess;
+  } else if (response && response->handle_set().is_sole_copy() &&
+             GetFileKey(response->handle_set()) == key) {
+    status =
+        co_await RestoreOrphans(master, std::move(*response->mutable_handle_set()), target, &*file);
   }
-  co_return co_await RestoreOrphans(master, std::move(*response->mutable_handle_set()), target);
+  std::ignore = co_await files_.Close(*file->handle);
+  co_return status;
 }
 
 Task<Status> HandleMover::MoveHandles(NodeId holder, HandleSet set) {
@@ -238,7 +252,8 @@ Task<Status> HandleMover::MoveHandles(NodeId holder, HandleSet set) {
   co_return co_await AdoptHandles(holder, std::move(set), *handles);
 }
 
-Task<Status> HandleMover::RestoreOrphans(NodeId holder, HandleSet set, const Target& target) {
+Task<Status> HandleMover::RestoreOrphans(NodeId holder, HandleSet set, Target& target,
+                                         const files::OpenResult* named_file) {
   if (!target.tree ||
       identity::FoldName(target.share) != identity::FoldName(set.handles(0).durability().share())) {
     co_return Status::kObjectNameNotFound;
@@ -247,18 +262,28 @@ Task<Status> HandleMover::RestoreOrphans(NodeId holder, HandleSet set, const Tar
   std::vector<files::TreePointer> trees;
   Status status = Status::kSuccess;
   for (HandleState& state : *set.mutable_handles()) {
-    const auto open = co_await OpenOrphanedFile(files_, *target.tree, state);
+    const bool is_named =
+        named_file != nullptr && IsSameFile(*named_file->handle, state) &&
+        GetIntent(state) == files::AccessMask::kNone &&
+        files_.GetHandleInfo(*named_file->handle).path == state.durability().path();
+    Result<files::OpenResult> open;
+    if (is_named) {
+      open = *named_file;
+    } else {
+      open = co_await OpenOrphanedFile(files_, *target.tree, state);
+    }
     if (!open) {
       status = open.error();
       if (status != Status::kPending) environment_.counters.Increment("durable.lost.path");
       break;
     }
-    opens.push_back(*open);
+    if (!is_named) opens.push_back(open->handle);
+    if (trees.empty()) target.path_access = open->maximal_access;
     HandleState current;
-    files::HandleTransfer(files_).ExportHandle(**open, current);
+    files::HandleTransfer(files_).ExportHandle(*open->handle, current);
     PrepareRestoration(current, state);
     state.set_options_index(static_cast<std::uint32_t>(trees.size()));
-    trees.push_back((*open)->tree);
+    trees.push_back(open->handle->tree);
   }
   if (status == Status::kSuccess) status = co_await AdoptOrphans(holder, set, trees);
   for (files::Handle* open : opens) std::ignore = co_await files_.Close(*open);
@@ -527,7 +552,9 @@ Task<> HandleMover::ServeAdoption(NodeId sender, Message request) {
   // Without an answer, the sender waits until it has seen this node's mode, and asks another.
   if (is_stopping_) co_return;
   ++served_adoption_count_;
-  if (const auto handle = co_await AcquireHandle(request.adopt(), {})) table_.Settle(*handle);
+  Target no_target;
+  if (const auto handle = co_await AcquireHandle(request.adopt(), no_target))
+    table_.Settle(*handle);
   --served_adoption_count_;
   poll_.SendResponse(sender, request.request_id(), {});
 }

@@ -33,6 +33,8 @@ class HandleMover {
     files::TreePointer tree;
     std::string share;
     std::optional<std::string> path;  // As the client names the file. It is only a hint.
+    // Set by a restoration, for FileService::CheckHandleAccess.
+    files::AccessMask path_access = files::AccessMask::kNone;
   };
 
   HandleMover(Environment environment, files::FileService& files,
@@ -51,7 +53,7 @@ class HandleMover {
 
   // Returns the handle, busy and on this node. Fails with kObjectNameNotFound, with kAccessDenied
   // if it is another user's, with kHandleAttached, or as FileService::ConnectTree does.
-  Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query, Target target);
+  Task<Result<DurableHandlePointer>> AcquireHandle(Message::Locate query, Target& target);
 
   // Has `peers` adopt the disconnected handles of this node, which is drained. It waits for a busy
   // handle for a limited time, or until the end of that one's grace period. With `is_stopping`,
@@ -85,11 +87,13 @@ class HandleMover {
 
   // The new node's steps. The first six return kSuccess if the handle may be here now, and
   // kPending if the attempt must be repeated.
-  Task<Status> FetchHandle(const Message::Locate& query, const Target& target);
+  Task<Status> FetchHandle(const Message::Locate& query, Target& target);
   // Returns nullopt unless the master of the file at the target's path has the handle's sole copy.
-  Task<std::optional<Status>> FetchFromMaster(const Message& request, const Target& target);
+  Task<std::optional<Status>> FetchFromMaster(const Message& request, Target& target);
   Task<Status> MoveHandles(NodeId holder, HandleSet set);
-  Task<Status> RestoreOrphans(NodeId holder, HandleSet set, const Target& target);
+  // `named_file` is an open of the target's path, or null. It stays open.
+  Task<Status> RestoreOrphans(NodeId holder, HandleSet set, Target& target,
+                              const files::OpenResult* named_file);
   Task<Status> AdoptOrphans(NodeId holder, const HandleSet& set,
                             std::span<const files::TreePointer> trees);
   Task<Status> AdoptHandles(NodeId holder, HandleSet set,

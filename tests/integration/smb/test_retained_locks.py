@@ -114,6 +114,29 @@ def test_reconnection_needs_the_permission(fresh_cluster, connect, connect_socke
     assert is_waiting(waiter) == (restriction is None)
 
 
+@pytest.mark.parametrize("restricted_path", ["team", "team/file", None])
+def test_restoration_needs_the_permission(fresh_cluster, connect, connect_socket, restricted_path):
+    """Only the directory grants the right to delete the file."""
+    add_user(fresh_cluster)
+    session = connect(fresh_cluster, 0)
+    session.mkdir("data", "team")
+    session.open("data", "team/file", "w", "rwd", "create").close()
+    owner = godwit.AclEntry(get_credentials(fresh_cluster)[0], godwit.Rights.FULL)
+    session.set_acl("data", "team", [owner, godwit.AclEntry("other", godwit.Rights.FULL)])
+    session.set_acl("data", "team/file", [owner, godwit.AclEntry("other", godwit.Rights.READ)])
+    old_client = connect_user(fresh_cluster, connect_socket, 1)
+    handle = old_client.open_durable("team/file", "RH", access="rd")
+    assert old_client.lock_range(handle.file_id, *RANGE) == Status.SUCCESS  # Awaits its backup.
+    fresh_cluster.kill_node(1)
+    if restricted_path == "team":
+        session.set_acl("data", "team", [owner, godwit.AclEntry("other", godwit.Rights.READ)])
+    elif restricted_path:
+        session.set_acl("data", "team/file", [owner])
+    client = connect_user(fresh_cluster, connect_socket, 2)
+    assert client.reconnect_handle("team/file", handle).status == (
+        Status.OBJECT_NAME_NOT_FOUND if restricted_path else Status.SUCCESS)
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_handle_reconnects_after_its_file_has_lost_its_name(
         fresh_cluster, connect, connect_leasing, is_replaced):

@@ -688,6 +688,26 @@ TEST_F(RestorationTest, RestorationAsksOnlyTheFilesMaster) {
   EXPECT_EQ(cluster->GetCount("durable.restored"), kDocumentCount);
 }
 
+TEST_F(RestorationTest, RestorationLooksItsFileUpOnce) {
+  StartCluster();
+  for (int index = 0; index < kDocumentCount; ++index) {
+    const std::string path = fmt::format("{}.docx", index);
+    cluster->simulation.GetVolume().WriteFile(GetStoragePath(path), "");
+    documents.push_back(OpenFile(path, index, {false, Caching::kAll}, AccessMask::kReadData));
+  }
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  cluster->simulation.RunFor(100ms);
+  int call_count = 0;
+  const auto counter = cluster->simulation.StallStorage([&](const FileCall& call) {
+    call_count += int{call.path.ends_with(".docx") && call.operation != FileOperation::kClose};
+    return false;
+  });
+  for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+  cluster->simulation.EndStall(counter);
+  EXPECT_LE(call_count, 11 * kDocumentCount);
+}
+
 // The handles conflict with nothing, so their guards do not show that node 2 has adopted them.
 TEST_F(RestorationTest, OrphanOfAnInterruptedMoveIsNotRestoredBesideItsCopy) {
   const auto start_reconnections = [this](sessions::Session& session, auto& files) {

@@ -66,6 +66,7 @@ QUARTER_OFFICE = ("office-peak --protocol smb --clients 7500 --handles 30000 --f
 WHOLE_OFFICE = "office-peak --protocol smb --warmup 5"
 PAUSE_AT_PEAK = ("failover --protocol smb --fault pause --warmup 30 --duration 20 --clients 7500 "
                  "--handles 30000 --files 250000 --hot-clients 200 --rate 30000")
+CRASH_AT_PEAK = "failover --protocol smb --public-addresses --warmup 5 --duration 20"
 SUITES = {
     "headline": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 37500 --duration 3",
                       {"cold": f"{QUARTER_OFFICE} --warmup 12 --save-rate 25",
@@ -80,6 +81,7 @@ SUITES = {
                   {"peak": WHOLE_OFFICE, "assembly": f"{WHOLE_OFFICE} --assembly-users 800"}),
     "failure": Suite("slow", "open-loop-echo --clients 7500 --servers 6 --rate 30000 --duration 3",
                      {"pause": PAUSE_AT_PEAK}),
+    "crash": Suite("tmpfs", "open-loop-echo --duration 3", {"crash": CRASH_AT_PEAK}),
 }
 
 

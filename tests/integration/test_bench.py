@@ -363,6 +363,16 @@ def test_failover_accepts_an_external_failure_of_the_failed_node_only(
     assert ("fault_to_first_grant_ms" in json.loads(output)) == (killed_id == 1)
 
 
+def test_failover_reconnects_at_the_public_address(fresh_cluster, start_bench):
+    wait_until(lambda: all(len(node["public_addresses"]) == 1
+                           for node in fresh_cluster.get_status()["nodes"]))
+    arguments = f"{OFFICE_SIZES} --protocol smb --public-addresses --users 3 --duration 2"
+    process = start_bench(fresh_cluster, "run", "failover", "--json", *arguments.split())
+    output, diagnostics = process.communicate()
+    assert process.returncode == 0, diagnostics
+    assert json.loads(output)["reconnected_client_count"] > 0
+
+
 @pytest.mark.parametrize("noise", ["flood", "bulk", "scan"])
 def test_noisy_neighbor_runs_beside_the_office(cluster, noise):
     arguments = f"--noise {noise} --neighbor-files 500 --users 3 --warmup 0 --duration 1"

@@ -551,14 +551,15 @@ class FailbackOfConnectionsTest : public HandoverTest {
     constexpr sessions::TreeId kTreeId{1};
     ASSERT_EQ(simulation_.RunTask(session.GetTrees().Connect(kTreeId, kShareName)),
               Status::kSuccess);
-    for (char index = 0; index < handle_count; ++index) {
-      const records::LeaseRequest lease{.key = records::LeaseKey{.client = {index}},
-                                        .caching = records::Caching::kAll};
+    for (int index = 0; index < handle_count; ++index) {
+      const records::LeaseRequest lease{
+          .key = records::LeaseKey{.client = {static_cast<char>(index)}},
+          .caching = records::Caching::kAll};
       const files::OpenOptions options{.access = files::AccessMask::kReadData,
                                        .disposition = files::Disposition::kOpenIf,
                                        .lease = &lease};
       ASSERT_TRUE(simulation_.RunTask(
-          session.GetDurableOpener().Open(kTreeId, fmt::to_string(+index), options, {})));
+          session.GetDurableOpener().Open(kTreeId, fmt::to_string(index), options, {})));
     }
   }
 

@@ -252,7 +252,8 @@ SystemResult<> NamingJob::Run(FileSystem& file_system, std::optional<EntryValue>
   absl::Cleanup cleanup = [&] { CloseSource(file_system, *this); };
   // The descriptor saves FUSE the lookup of the new name. A job with an intent can unlink the
   // source, which must then not be open; see RenamesOpenFiles.
-  const bool keeps_source = tree.root->is_on_fuse && !has_intent && (value || creation_time);
+  const bool keeps_source =
+      can_keep_source && tree.root->is_on_fuse && !has_intent && (value || creation_time);
   const auto change_time = VerifyEntries(file_system, *this, keeps_source ? &source_file : nullptr);
   if (!change_time) return Fail(change_time.error());
   const auto change_entries = [&] { return ChangeEntries(file_system, *this); };

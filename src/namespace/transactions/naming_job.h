@@ -46,7 +46,8 @@ struct NamingJob {
   std::optional<std::string> hidden_path;
   std::optional<FilePermissions> source_permissions;  // From AuthorizeNaming.
   std::optional<FileTime> creation_time;  // From the TunnelCache. Its errors are ignored.
-  bool has_intent = false;  // Once the job has ended, NameRecovery must then complete it.
+  bool has_intent = false;       // Once the job has ended, NameRecovery must then complete it.
+  bool can_keep_source = false;  // The descriptor budget has room for `source_file`.
   // Runs on the loop as soon as the names have their final state, so that their sync can start.
   Callback on_change;
 

@@ -58,17 +58,20 @@ Task<records::ScopedLock> NamingJobRunner::CloseDescriptorsOfRemovedName(const N
 // The calls of CompleteEntry overlap the sync of the names.
 Task<SystemResult<>> NamingJobRunner::RunWithoutIntent(JobKey key, NamingJob& job,
                                                        std::optional<EntryValue>& value) {
-  DescriptorBudget::Permit permit(services_.budget, 1, key);  // For the job's `source_file`.
-  co_await permit.Acquire();
+  // It must not wait for a permit, whose holders can be waiting for this job.
+  DescriptorBudget& budget = services_.budget;
+  job.can_keep_source = !budget.HasWaiters() && !budget.IsExceeded();
+  const std::size_t descriptor_count = job.can_keep_source ? 1 : 0;
+  budget.AddUsage(descriptor_count);
   const SystemResult<> changed = co_await services_.storage.Run(
       key, JobLength::kShort, [&](FileSystem& file_system) { return job.Run(file_system, value); });
-  if (!changed) co_return changed;
-  job.on_change();
-  if (value || job.creation_time) {
+  if (changed) job.on_change();
+  if (changed && (value || job.creation_time)) {
     co_await services_.storage.Run(key, JobLength::kShort, [&](FileSystem& file_system) {
       job.CompleteEntry(file_system, value);
     });
   }
+  budget.RemoveUsage(descriptor_count);
   co_return changed;
 }
 

@@ -92,3 +92,36 @@ One run each of 5f267b38, with the same method and limits, and at most 0.7% stol
 - **Three results are worse than those of 0.3.0 by over 10%.** Their causes were not isolated. A killed node's clients work again after 3.5-4.2 s instead of 1.1-1.9, and the survivors wait
   longer; but those clients now reclaim about 1,700 more handles, on saturated nodes. A lock of `shared-database` has a median of 1.1-1.6 ms instead of 0.3-0.4, presumably because it awaits its backup. The
   firm's median open is 54-217 ms instead of 32-75, where a few percent more work multiply the queues.
+
+## The headline before the speed work of 0.5.0
+
+26ef9488 (0.4.0) and ffe0cf20, which adds about 270 fixes, ran alternately three times each, on a new cluster after 65 s of warm-up, under the profiler. The first run of 0.4.0 waited
+for its host for 0.9% of the time, and the others for at most 0.2%. A list has the three runs in order, and a single figure is that of the run with the median open p99.
+
+| | 0.4.0 | ffe0cf20 | Limit |
+|---|---|---|---|
+| **Latency, ms** | | | |
+| Open p50 | 2.09, 1.65, 1.89 | 2.00, 1.79, 1.62 | |
+| Open p99 | 8.4, 5.9, 7.0 | 7.8, 6.7, 5.9 | 1.0 for an existing file; 4.1 with [a creation's six calls](overlapped-calls.md#what-stands-in-the-way) |
+| Creation p50 | 6.14, 5.29, 5.70 | 6.26, 5.86, 5.51 | 4.1 |
+| Rename p50 | 10.2, 9.2, 9.7 | 10.0, 9.5, 9.1 | |
+| Lock p99 | 4.4, 2.7, 3.4 | 4.6, 3.8, 3.2 | 0.4 |
+| One storage call, p50 and p99 | 0.62, 4.5 | 0.62, 1.5 | 0.5 |
+| Storage calls per request | 2.65, 2.68, 2.62 | 2.74, 2.67, 2.88 | [1.5](headline-storage-calls.md#where-the-calls-go) |
+| **Nodes: median/90%/last** | | | |
+| The measurement ends, s | | 10.00/10.01/10.01 | 10 |
+| Requests, in 1,000 | | 62.4/62.9/62.9 | |
+| All requests' p50 and p99, ms | | 1.03/1.13/1.13 and 8.3/8.8/8.8 | |
+| **The threads' time, us per request** | | | |
+| Processor time | 439, 442, 439 | 442, 440, 444 | 160 |
+| Computing: record, I/O and storage threads | 114, 39, 44 | 111, 39, 45 | |
+| Sending and receiving | 60 | 58 | |
+| In storage calls, running | 39 | 41 | |
+| Polling, and waking threads | 83 + 42 | 86 + 42 | |
+| Waiting for the storage | 1,199 | 973 | |
+| Storage threads waiting for a core | 163 | 142 | |
+| The host: nodes, storage server, generator, idle | 51%, 24%, 6%, 18% | The same | |
+| **Why the last were last** | 60% of the slowest 1% are renames, 16% listings and 11% opens. 87% were slow alone | 62%, 16%, and 13% opens and creations. 88% were slow alone | |
+
+The requests wait, mostly for storage calls in a row: no node is slower than another, and few slow requests fall into a stall. Creations are 2.6% of the opens, so the open p99 lies a little
+above a creation's median, which is 3.7 ms of calls and about 2 ms of round trips and thread switches.

@@ -206,8 +206,9 @@ Task<std::shared_ptr<ModificationClaims::ClaimSet>> ModificationClaims::AcquireC
 
   std::vector<Task<EntryClaim>> requests;
   requests.reserve(names.size());
-  for (const auto& [directory, name] : names)
+  for (const auto& [directory, name] : names) {
     requests.push_back(claims_.ClaimEntry(directory, name, kind));
+  }
   auto entries = co_await RunConcurrently(environment_.scheduler, std::move(requests));
   if (!is_shareable) co_return std::make_shared<ClaimSet>(std::move(entries));
   const auto delete_claims = [this, file](const ClaimSet* claims) {

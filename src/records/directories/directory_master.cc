@@ -181,7 +181,7 @@ void DirectoryMaster::AddClaim(DirectoryRecord& record, NodeId sender,
   const std::uint64_t stamp = store_.TakeStamp();
   const EntryTable::Candidate* candidate = record.entries.FindCandidate(key);
   if (candidate != nullptr && candidate->spellings == claim.spellings) {
-    queries_.CopyValue(record, key, Duration::max(), /*needs_permissions=*/true, stamp,
+    queries_.CopyValue(record, *candidate, Duration::max(), /*needs_permissions=*/true, stamp,
                        claim.previous_entry);
   }
   record.AddClaim(key, std::move(claim), stamp);

@@ -11,9 +11,7 @@ constexpr std::size_t kMaxInlineDestructionCount = 4096;
 
 // Estimates, with the containers' overhead.
 std::size_t GetNameSize(const std::string& key) { return 128 + 2 * key.size(); }
-std::size_t GetValueSize(const std::string& key, std::string_view info) {
-  return 128 + key.size() + info.size();
-}
+std::size_t GetValueSize(std::string_view info) { return 128 + info.size(); }
 
 template <typename Container>
 void DestroyContainer(Storage& storage, Container& container, std::size_t element_count) {
@@ -41,9 +39,9 @@ const EntryTable::Candidate* EntryTable::FindCandidate(const std::string& key) c
   return entry == candidates_.end() ? nullptr : &entry->second;
 }
 
-const EntryTable::CachedValue* EntryTable::FindValue(const std::string& key) const {
-  const auto entry = values_.by_key.find(key);
-  return entry == values_.by_key.end() ? nullptr : &entry->second;
+const EntryTable::CachedValue* EntryTable::FindValue(const Candidate* candidate) const {
+  const bool has_value = candidate != nullptr && candidate->value_generation == value_generation_;
+  return has_value ? &*candidate->value : nullptr;
 }
 
 bool EntryTable::IsUnchanged(const std::string& key, std::uint64_t stamp) const {
@@ -58,7 +56,7 @@ void EntryTable::InvalidateEntry(const std::string& key, std::string_view spelli
   Candidate& candidate = entry->second;
   AddSpelling(candidate.spellings, spelling);
   candidate.stamp = stamp;
-  EraseValue(key);
+  EraseValue(candidate);
 }
 
 void EntryTable::SetSpellings(const std::string& key, Spellings spellings, NodeId supplier) {
@@ -74,11 +72,16 @@ void EntryTable::SetSpellings(const std::string& key, Spellings spellings, NodeI
 
 void EntryTable::SetValue(const std::string& key, const wire::Value& value,
                           std::uint64_t read_stamp, NodeId supplier) {
+  const auto entry = candidates_.find(key);
+  if (entry == candidates_.end()) return;
+  Candidate& candidate = entry->second;
   if (values_.byte_count > kMaxValueByteCount) DiscardValues();
-  EraseValue(key);
+  EraseValue(candidate);
   const auto [permissions, is_new] = values_.permissions.insert(value.permissions());
-  values_.byte_count += GetValueSize(key, value.info()) + (is_new ? permissions->size() : 0);
-  values_.by_key.emplace(key, CachedValue{value.info(), &*permissions, read_stamp, supplier});
+  values_.byte_count += GetValueSize(value.info()) + (is_new ? permissions->size() : 0);
+  candidate.value = values_.items.insert(values_.items.end(),
+                                         {value.info(), &*permissions, read_stamp, supplier});
+  candidate.value_generation = value_generation_;
   has_seen_entry_ = true;
 }
 
@@ -136,18 +139,20 @@ void EntryTable::MergeNames(const std::string& start_key, const wire::Request::S
 }
 
 EntryTable::Candidates::iterator EntryTable::EraseEntry(Candidates::iterator entry) {
-  EraseValue(entry->first);
+  EraseValue(entry->second);
   name_byte_count_ -= GetNameSize(entry->first);
   return candidates_.erase(entry);
 }
 
-void EntryTable::EraseValue(const std::string& key) {
-  const auto entry = values_.by_key.find(key);
-  if (entry == values_.by_key.end()) return;
-  values_.byte_count -= GetValueSize(key, entry->second.info);
-  values_.by_key.erase(entry);
+void EntryTable::EraseValue(Candidate& candidate) {
+  if (std::exchange(candidate.value_generation, 0) != value_generation_) return;
+  values_.byte_count -= GetValueSize(candidate.value->info);
+  values_.items.erase(candidate.value);
 }
 
-void EntryTable::DiscardValues() { DestroyContainer(storage_, values_, values_.by_key.size()); }
+void EntryTable::DiscardValues() {
+  ++value_generation_;
+  DestroyContainer(storage_, values_, values_.items.size());
+}
 
 }  // namespace godwit::names

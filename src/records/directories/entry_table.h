@@ -2,12 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <list>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_set.h>
 #include <absl/functional/function_ref.h>
 
@@ -23,16 +23,19 @@ namespace godwit::names {
 // safe, and removing one or storing a value needs a read that no claim overlapped.
 class EntryTable {
  public:
-  struct Candidate {
-    Spellings spellings;
-    std::uint64_t stamp = 0;  // Of its latest new spelling, or start or end of a claim.
-  };
-
   struct CachedValue {
     std::string info;
     const std::string* permissions = nullptr;
     std::uint64_t read_stamp = 0;
     NodeId supplier{};
+  };
+
+  struct Candidate {
+    Spellings spellings;
+    std::uint64_t stamp = 0;  // Of its latest new spelling, or start or end of a claim.
+    // For FindValue. The iterator is valid only while the generation is that of the table.
+    std::list<CachedValue>::iterator value;
+    std::uint64_t value_generation = 0;
   };
 
   using Candidates = absl::btree_map<std::string, Candidate>;
@@ -48,14 +51,16 @@ class EntryTable {
 
   const Candidates& GetCandidates() const { return candidates_; }
   const Candidate* FindCandidate(const std::string& key) const;
-  const CachedValue* FindValue(const std::string& key) const;
+  // Returns null if `candidate` is null, or has no value.
+  const CachedValue* FindValue(const Candidate* candidate) const;
   // Returns true if the key has an entry to which nothing has happened since `stamp`.
   bool IsUnchanged(const std::string& key, std::uint64_t stamp) const;
 
   // Adds the spelling if it is new, and discards the value and the reads in progress.
   void InvalidateEntry(const std::string& key, std::string_view spelling, std::uint64_t stamp);
-  // These require that the entry exists. Without spellings it is erased.
+  // Requires: the entry exists. Without spellings it is erased.
   void SetSpellings(const std::string& key, Spellings spellings, NodeId supplier);
+  // Does nothing unless the entry exists.
   void SetValue(const std::string& key, const wire::Value& value, std::uint64_t read_stamp,
                 NodeId supplier);
 
@@ -73,18 +78,19 @@ class EntryTable {
 
  private:
   struct Values {
-    absl::flat_hash_map<std::string, CachedValue> by_key;
+    std::list<CachedValue> items;
     absl::node_hash_set<std::string> permissions;
     std::size_t byte_count = 0;
   };
 
   Candidates::iterator EraseEntry(Candidates::iterator entry);
-  void EraseValue(const std::string& key);
+  void EraseValue(Candidate& candidate);
   void DiscardValues();
 
   Storage& storage_;
   Candidates candidates_;
   Values values_;
+  std::uint64_t value_generation_ = 1;  // Increases when all values are discarded.
   std::set<NodeId> absence_suppliers_;
   std::size_t name_byte_count_ = 0;
   std::uint64_t creation_stamp_;

@@ -73,7 +73,8 @@ void QueryServer::LookUpName(const Query& query) {
   const bool is_spelled =
       candidate != nullptr && std::ranges::count(candidate->spellings, lookup.spelling()) != 0;
   if (!is_spelled) RecordNamesUse(query);
-  const EntryTable::CachedValue* cached = lookup.requests_hold() ? entries.FindValue(key) : nullptr;
+  const EntryTable::CachedValue* cached =
+      lookup.requests_hold() ? entries.FindValue(candidate) : nullptr;
   if (cached != nullptr && query.max_age != Duration()) {
     record.refresh.RecordValueUse(key, ToTime(query.stamp), GetAge(cached->read_stamp, query.stamp),
                                   query.max_age);
@@ -97,7 +98,7 @@ void QueryServer::LookUpName(const Query& query) {
   CopySpellings(*candidate, entry);
   // A holder keeps the value until it has this age, without any scan confirming its name.
   const int age_factor = are_names_valid && !lookup.requests_hold() ? kValueAgeFactor : 1;
-  CopyValue(record, key, age_factor * query.max_age, /*needs_permissions=*/true, query.stamp,
+  CopyValue(record, *candidate, age_factor * query.max_age, /*needs_permissions=*/true, query.stamp,
             entry);
   reply.set_may_be_deleted(MayBeDeleted(record, key));
   environment_.counters.Increment(entry.has_value() ? "names.hits" : "names.misses");
@@ -136,7 +137,7 @@ wire::Reply& QueryServer::DescribeLockedEntry(DirectoryRecord& record, NodeId se
   }
   wire::Entry& entry = *reply.add_entries();
   CopySpellings(*candidate, entry);
-  CopyValue(record, item.key(), (are_names_valid ? kValueAgeFactor : 1) * max_age,
+  CopyValue(record, *candidate, (are_names_valid ? kValueAgeFactor : 1) * max_age,
             /*needs_permissions=*/true, stamp, entry);
   return reply;
 }
@@ -171,7 +172,7 @@ void QueryServer::ListNames(const Query& query) {
     if (!is_selected) continue;
     wire::Entry& entry = *reply.add_entries();
     CopySpellings(candidate->second, entry);
-    CopyValue(query.record, candidate->first, kValueAgeFactor * query.max_age,
+    CopyValue(query.record, candidate->second, kValueAgeFactor * query.max_age,
               list.needs_permissions(), query.stamp, entry);
     permissions_size +=
         entry.value().permissions().size() + entry.expired_value().permissions().size();
@@ -201,12 +202,13 @@ void QueryServer::PlanRefresh(DirectoryRecord& record, NodeId sender,
   }
   std::size_t permissions_size = 0;
   for (const auto& [key, deadline] : record.refresh.GetValueKeys()) {
-    const EntryTable::CachedValue* cached = entries.FindValue(key);
+    const EntryTable::Candidate* candidate = entries.FindCandidate(key);
+    const EntryTable::CachedValue* cached = entries.FindValue(candidate);
     if (cached == nullptr || !is_due(cached->read_stamp)) continue;
     wire::Entry& entry = *reply.add_entries();
-    CopySpellings(*entries.FindCandidate(key), entry);
-    CopyValue(record, key, RefreshState::GetDueAge(max_age), /*needs_permissions=*/true, stamp,
-              entry);
+    CopySpellings(*candidate, entry);
+    CopyValue(record, *candidate, RefreshState::GetDueAge(max_age), /*needs_permissions=*/true,
+              stamp, entry);
     permissions_size += entry.expired_value().permissions().size();
     if (std::cmp_equal(reply.entries_size(), kMaxExaminedEntryCount) ||
         permissions_size >= kMaxPermissionsSize) {
@@ -250,9 +252,10 @@ void QueryServer::StoreNames(DirectoryRecord& record, NodeId sender, const wire:
   record.scan.deadline = std::max(record.scan.deadline, ToTime(stamp) + kFirstScanTimeout);
 }
 
-void QueryServer::CopyValue(const DirectoryRecord& record, const std::string& key, Duration max_age,
-                            bool needs_permissions, std::uint64_t stamp, wire::Entry& entry) const {
-  const EntryTable::CachedValue* cached = record.entries.FindValue(key);
+void QueryServer::CopyValue(const DirectoryRecord& record, const EntryTable::Candidate& candidate,
+                            Duration max_age, bool needs_permissions, std::uint64_t stamp,
+                            wire::Entry& entry) const {
+  const EntryTable::CachedValue* cached = record.entries.FindValue(&candidate);
   if (cached == nullptr || max_age == Duration()) return;
   const auto death = death_stamps_.find(cached->supplier);
   if (death != death_stamps_.end() && cached->read_stamp <= death->second) return;

@@ -32,8 +32,9 @@ class QueryServer {
 
   // Sets `entry`'s value if one is cached that is younger than `max_age`, or else its expired
   // value.
-  void CopyValue(const DirectoryRecord& record, const std::string& key, Duration max_age,
-                 bool needs_permissions, std::uint64_t stamp, wire::Entry& entry) const;
+  void CopyValue(const DirectoryRecord& record, const EntryTable::Candidate& candidate,
+                 Duration max_age, bool needs_permissions, std::uint64_t stamp,
+                 wire::Entry& entry) const;
 
   // Stops trusting the values that `node` has supplied: its unsynced changes may be undone.
   void DistrustValues(NodeId node) { death_stamps_[node] = store_.TakeStamp(); }

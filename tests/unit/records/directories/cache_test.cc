@@ -154,6 +154,22 @@ TEST_F(CacheTest, MergesALargeScanInParts) {
   EXPECT_EQ(GetState(3, "4999"), "unknown");
 }
 
+TEST_F(CacheTest, DiscardsTheValuesOfAFullDirectoryAndKeepsItsNames) {
+  std::vector<std::string> names = {"a", "b"};
+  for (int index = 10; index < 60; ++index) names.push_back(fmt::format("large{}", index));
+  CacheNames(1, names);
+  CacheValue(1, "a", "old");
+  CacheValue(1, "b", "old");
+  for (const std::string& name : std::span(names).subspan(2))
+    CacheValue(1, name, std::string(std::size_t{1} << 20, 'x'));
+  EXPECT_EQ(GetState(2, "a"), "unknown");
+  CacheValue(1, "a", "new");
+  EXPECT_EQ(GetState(2, "a"), "new");
+  ClaimEntry(2, "b").SetAbsent();
+  EXPECT_EQ(GetState(2, "b"), "absent");
+  EXPECT_EQ(GetState(2, "d"), "absent");
+}
+
 TEST_F(CacheTest, RecallsHoldsBeforeADirectoryChanges) {
   EXPECT_TRUE(LookUp(1, "a", {}, /*requests_hold=*/true).is_held);
   IsolateNode(1);

@@ -16,9 +16,11 @@ namespace {
 // Above this average the storage is slow, and jobs gain more from concurrency than they lose by
 // two thread switches.
 constexpr Duration kMaxAverageJobDuration = 100us;
-// The time for the jobs of one iteration. The pool gets those that remain. Their completions do not
-// count, because the pool would not relieve the loop of those.
+// After this time, the jobs that completions submit wait for the next iteration.
 constexpr Duration kBatchTimeLimit = 1ms;
+// For the jobs of one iteration, without their completions. The pool gets those that remain, which
+// costs a saturated node more than it gains; see journal/cache-misses.md.
+constexpr Duration kMaxBatchJobTime = 5ms;
 // Of the loop's current thread and its blocked former ones. Further jobs queue in the pool.
 constexpr int kMaxLoopThreadCount = 4;
 
@@ -130,7 +132,7 @@ bool InlineStorage::RunQueuedJobs(LoopThread& thread) {
   while (!queue_.empty()) {
     Work work = std::move(queue_.front());
     queue_.pop_front();
-    if (IsStorageSlow() || thread.batch_job_time > kBatchTimeLimit) {
+    if (IsStorageSlow() || thread.batch_job_time > kMaxBatchJobTime) {
       SubmitToPool(std::move(work));
     } else if (!RunJob(thread, std::move(work))) {
       return false;

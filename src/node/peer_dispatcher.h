@@ -25,16 +25,17 @@ class PeerDispatcher {
   // Sets the transport's receiver.
   PeerDispatcher(Environment environment, ReliableTransport& transport);
 
-  // Delivers the messages for `module` to `handler.HandleMessage`, and returns the module's sender.
-  // `handler` may still be under construction.
+  // Delivers the messages for `module` to `handler.HandleMessage`, and returns the module's
+  // PeerSender, which also accepts a message on an arena without a copy. `handler` may still be
+  // under construction.
   template <typename Message, typename Handler>
-  PeerSender<Message> ConnectModule(Module module, Handler* handler) {
+  auto ConnectModule(Module module, Handler* handler) {
     receivers_[module] = [this, handler](NodeId sender, const std::string& body) {
       auto* message = google::protobuf::Arena::CreateMessage<Message>(&arena_);
       ParseMessage(sender, body, *message);
       handler->HandleMessage(sender, *message);
     };
-    return [this, module, handler](NodeId recipient, Message message) {
+    return [this, module, handler](NodeId recipient, Message&& message) {
       if (recipient != environment_.self.id) return SendMessage(recipient, module, message);
       environment_.scheduler.Post([handler, recipient, content = std::move(message)] {
         handler->HandleMessage(recipient, content);

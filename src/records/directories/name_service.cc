@@ -63,12 +63,12 @@ std::optional<records::RecordKey> Claim::SuppressReport() {
 
 NameService::NameService(Environment environment, Storage& storage, records::RecordManager& records,
                          recovery::Recovery& recovery, membership::NodeLease& lease,
-                         PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
+                         Outbox::Sender sender, PatternMatcher match_pattern,
                          const Options& options)
     : environment_(environment),
       buckets_(records.GetBuckets()),
       registrations_(records.GetRegistrations()),
-      outbox_(environment.scheduler, buckets_, lease, std::move(sender)),
+      outbox_(environment, buckets_, lease, std::move(sender)),
       master_(environment, storage, records, recovery, outbox_, options.max_cache_byte_count,
               match_pattern),
       locks_(environment, buckets_, records.GetBounds(), registrations_, outbox_),

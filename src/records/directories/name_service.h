@@ -96,9 +96,8 @@ class NameService final : recovery::TakeoverListener {
   using RecallHandler = Function<void(const records::RecordKey& directory, const std::string& key)>;
 
   NameService(Environment environment, Storage& storage, records::RecordManager& records,
-              recovery::Recovery& recovery, membership::NodeLease& lease,
-              PeerSender<wire::NamesMessage> sender, PatternMatcher match_pattern,
-              const Options& options);
+              recovery::Recovery& recovery, membership::NodeLease& lease, Outbox::Sender sender,
+              PatternMatcher match_pattern, const Options& options);
 
   void HandleMessage(NodeId sender, const wire::NamesMessage& message);
 

@@ -4,10 +4,14 @@ namespace godwit::names {
 
 wire::NamesMessage& Outbox::GetMessage(NodeId recipient) {
   for (auto& [node, message] : messages_) {
-    if (node == recipient) return message;
+    if (node == recipient) return *message;
   }
   if (!std::exchange(is_flush_pending_, true)) scheduler_.Post([this] { tasks_.Spawn(Flush()); });
-  return messages_.emplace_back(recipient, wire::NamesMessage()).second;
+  wire::NamesMessage* const message =
+      recipient == self_ ? &(own_message_ = {})
+                         : google::protobuf::Arena::CreateMessage<wire::NamesMessage>(&arena_);
+  messages_.emplace_back(recipient, message);
+  return *message;
 }
 
 wire::Request& Outbox::AddRequest(const DirectoryId& directory, std::string_view key) {
@@ -35,8 +39,9 @@ void Outbox::DiscardMessage(NodeId recipient) {
 Task<> Outbox::Flush() {
   if (!lease_.HasTimeLeft()) co_await lease_.WaitForTimeLeft();
   is_flush_pending_ = false;
-  for (auto& [recipient, message] : messages_) sender_(recipient, std::move(message));
+  for (auto& [recipient, message] : messages_) sender_(recipient, std::move(*message));
   messages_.clear();
+  arena_.Reset();
 }
 
 }  // namespace godwit::names

@@ -4,6 +4,9 @@
 #include <utility>
 #include <vector>
 
+#include <google/protobuf/arena.h>
+
+#include "effects/environment.h"
 #include "effects/transport.h"
 #include "membership/node_lease.h"
 #include "records/directories/codec.h"
@@ -20,9 +23,16 @@ class Outbox {
   // This node's claims and locks in the buckets that have just moved, by their new masters.
   using Report = std::map<NodeId, wire::NamesMessage>;
 
-  Outbox(Scheduler& scheduler, const records::BucketMap& buckets, membership::NodeLease& lease,
-         PeerSender<wire::NamesMessage> sender)
-      : scheduler_(scheduler), buckets_(buckets), lease_(lease), sender_(std::move(sender)) {}
+  // A PeerSender whose parameter is not constructed, which would copy a message from its arena.
+  using Sender = Function<void(NodeId recipient, wire::NamesMessage&& message)>;
+
+  Outbox(Environment environment, const records::BucketMap& buckets, membership::NodeLease& lease,
+         Sender sender)
+      : scheduler_(environment.scheduler),
+        self_(environment.self.id),
+        buckets_(buckets),
+        lease_(lease),
+        sender_(std::move(sender)) {}
 
   // Each reference is valid until the next call.
   wire::NamesMessage& GetMessage(NodeId recipient);
@@ -43,11 +53,19 @@ class Outbox {
                             std::string_view key) const;
   Task<> Flush();
 
+  static constexpr std::size_t kArenaBlockSize = std::size_t{64} << 10;
+
   Scheduler& scheduler_;
+  const NodeId self_;
   const records::BucketMap& buckets_;
   membership::NodeLease& lease_;
-  PeerSender<wire::NamesMessage> sender_;
-  std::vector<std::pair<NodeId, wire::NamesMessage>> messages_;
+  Sender sender_;
+  // The arena saves five allocations per listed entry. It has the messages to other nodes, which
+  // are serialized at once.
+  std::vector<char> arena_block_ = std::vector<char>(kArenaBlockSize);
+  google::protobuf::Arena arena_{arena_block_.data(), arena_block_.size()};
+  wire::NamesMessage own_message_;
+  std::vector<std::pair<NodeId, wire::NamesMessage*>> messages_;
   bool is_flush_pending_ = false;
   TaskScope tasks_;
 };

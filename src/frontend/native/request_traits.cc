@@ -47,8 +47,15 @@ bool NeedsValidTicket(const proto::Request& request) {
 }
 
 sessions::RequestLoad EstimateLoad(const proto::Request& request) {
+  using enum sessions::LockStep;
+  const bool is_access =
+      request.has_read() || request.has_write() || request.has_flush() || request.has_query_info();
   return {.is_urgent = IsAlwaysAdmitted(request) || request.has_logoff(),
           .has_listing = request.has_list(),
+          .lock_step = request.has_lock()     ? kLock
+                       : request.has_unlock() ? kUnlock
+                       : is_access            ? kAccess
+                                              : kNone,
           .transfer_byte_count =
               std::min<std::size_t>(request.read().length(), kMaxIoSize) + request.data().size()};
 }

@@ -120,6 +120,16 @@ bool IsUrgent(const RequestFrame& frame, const Request& request) {
   return command == Command::kCancel || IsAlwaysAdmitted(frame, request);
 }
 
+sessions::LockStep GetLockStep(const RequestFrame& frame, const Request& request) {
+  using enum sessions::LockStep;
+  if (const auto flags = ReadLockFlags(frame, request))
+    return *flags == files::LockElement::kUnlock ? kUnlock : kLock;
+  const Command command = request.header.GetCommand();
+  const bool is_access = command == Command::kRead || command == Command::kWrite ||
+                         command == Command::kFlush || command == Command::kQueryInfo;
+  return is_access ? kAccess : kNone;
+}
+
 // See Exchange::request_count_to_close.
 std::size_t CountRequestsToClose(const RequestFrame& frame, std::size_t index) {
   const auto rest = std::span(frame.requests).subspan(index + 1);
@@ -478,6 +488,7 @@ sessions::RequestLoad EstimateLoad(const RequestFrame& frame) {
           request.size - std::min<std::size_t>(request.size, kPayloadOffset<WriteRequest>);
     }
   }
+  if (frame.requests.size() == 1) load.lock_step = GetLockStep(frame, frame.requests.front());
   return load;
 }
 

@@ -34,10 +34,30 @@ RequestGate::RequestGate(RequestScheduler& scheduler, const std::string& client_
       client_address_(client_address),
       creation_time_(scheduler.environment_.scheduler.GetTime()) {}
 
+bool RequestGate::TrackLocks(RequestLoad load) {
+  if (load.lock_step == LockStep::kUnlock && lock_count_ > 0) {
+    --lock_count_;
+    if (lock_count_ == 0) priority_frame_count_ = 0;
+  }
+  const bool is_lock = load.lock_step == LockStep::kLock;
+  if (!is_lock && (load.lock_step != LockStep::kAccess || GetCost(load) > 2)) return false;
+  if (priority_frame_count_ > 0) {
+    --priority_frame_count_;
+    lock_count_ += is_lock ? 1 : 0;
+    return true;
+  }
+  if (is_lock) {
+    lock_count_ = 1;
+    priority_frame_count_ = RequestScheduler::kPriorityFramesPerLock;
+  }
+  return false;
+}
+
 bool RequestGate::TryStart(const UserQueuePointer& user, RequestLoad load) {
+  has_priority_ = TrackLocks(load);
   const Time now = scheduler_.environment_.scheduler.GetTime();
   if (scheduler_.MustDefer(*this, user.get(), load, now) ||
-      !scheduler_.CanStart(user.get(), load, now))
+      !scheduler_.CanStart(*this, user.get(), load, now))
     return false;
   scheduler_.ChargeFrame(*this, user.get(), load, now, now);
   return true;
@@ -130,19 +150,25 @@ Task<> RequestScheduler::AwaitLogonTurn() {
 
 // A turn begins by starting every waiting frame that it can, so a frame that finds a part of it
 // unused passes none that could have started.
-bool RequestScheduler::CanStart(UserQueue* user, RequestLoad load, Time now) {
-  if (user == nullptr) return turn_cost_ < kTurnCost;
+bool RequestScheduler::CanStart(const RequestGate& gate, UserQueue* user, RequestLoad load,
+                                Time now) {
+  if (user == nullptr) return turn_cost_ < max_turn_cost_;
   if (load.is_reconnection) {
-    return turn_cost_ < kTurnCost && reconnections_->gates_.empty() && HasFreeReconnectionSlot(now);
+    return turn_cost_ < max_turn_cost_ && reconnections_->gates_.empty() &&
+           HasFreeReconnectionSlot(now);
   }
   if (load.is_urgent) return HasTurnQuota(*user, kUrgentTurnCost, now);
-  return turn_cost_ < kTurnCost && user->gates_.empty() && GetRateDelay(*user, now) <= 0s &&
+  if (gate.has_priority_) {
+    return GetRateDelay(*user, now) <= 0s && HasTurnQuota(*user, kUrgentTurnCost, now) &&
+           HasFreeSlot(*user, now);
+  }
+  return turn_cost_ < max_turn_cost_ && user->gates_.empty() && GetRateDelay(*user, now) <= 0s &&
          HasTurnQuota(*user, kUserTurnCost, now) && HasFreeSlot(*user, now);
 }
 
 bool RequestScheduler::HasArrivals() const {
   return !logon_gates_.empty() || !reconnections_->gates_.empty() ||
-         reconnections_->slot_count_ >= kMinReconnectionTurnCost;
+         reconnections_->slot_count_ >= ScaleCost(kMinReconnectionTurnCost);
 }
 
 bool RequestScheduler::MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load,
@@ -200,7 +226,7 @@ void RequestScheduler::ChargeFrame(const RequestGate& gate, UserQueue* user, Req
   const std::size_t cost = GetCost(load);
   turn_cost_ += cost;
   // At a low load a turn spans many iterations, which saves a timer in each.
-  if (turn_cost_ >= kTurnCost / 2) ScheduleTurn();
+  if (turn_cost_ >= max_turn_cost_ / 2) ScheduleTurn();
   if (user == nullptr) return;
   GetTurnCost(*user) += cost;
   for (TrafficRecording& recording : recordings_) {
@@ -232,7 +258,7 @@ void RequestScheduler::EnqueueGate(RequestGate& gate) {
 }
 
 void RequestScheduler::EnqueueForUser(RequestGate& gate, UserQueue& user) {
-  user.gates_.push_back(gate);
+  gate.has_priority_ ? user.gates_.push_front(gate) : user.gates_.push_back(gate);
   if (!user.timer_.IsPending()) MarkReady(user);
 }
 
@@ -248,23 +274,34 @@ void RequestScheduler::ScheduleTurn() {
 
 void RequestScheduler::RunTurn() {
   const Time now = environment_.scheduler.GetTime();
+  if (const std::optional<Time> start_time = std::exchange(backlog_turn_time_, std::nullopt)) {
+    max_turn_cost_ =
+        std::clamp(now - *start_time > kTurnDuration ? max_turn_cost_ * 7 / 8 : max_turn_cost_ + 2,
+                   kMinTurnCost, kTurnCost);
+  }
   ++turn_;
   turn_cost_ = 0;
-  StartFrames(urgent_gates_, kUrgentTurnCost, now);
-  StartReconnections(turn_cost_ + kMinReconnectionTurnCost, now);
-  StartFrames(logon_gates_, turn_cost_ + kMinLogonTurnCost, now);
-  ReleaseDeferredFrames(kMinDeferredTurnCost, now);
+  StartFrames(urgent_gates_, ScaleCost(kUrgentTurnCost), now);
+  StartReconnections(turn_cost_ + ScaleCost(kMinReconnectionTurnCost), now);
+  StartFrames(logon_gates_, turn_cost_ + ScaleCost(kMinLogonTurnCost), now);
+  ReleaseDeferredFrames(ScaleCost(kMinDeferredTurnCost), now);
   StartUserFrames(now);
-  StartReconnections(kTurnCost, now);
-  StartFrames(logon_gates_, kTurnCost, now);
+  StartReconnections(max_turn_cost_, now);
+  StartFrames(logon_gates_, max_turn_cost_, now);
   // Short turns let the reconnections in progress take their next steps sooner.
-  if (!HasArrivals()) ReleaseDeferredFrames(kTurnCost - std::min(turn_cost_, kTurnCost), now);
+  if (!HasArrivals())
+    ReleaseDeferredFrames(max_turn_cost_ - std::min(turn_cost_, max_turn_cost_), now);
   const bool has_ready_reconnection =
       !reconnections_->gates_.empty() && !reconnections_->timer_.IsPending();
   if (!urgent_gates_.empty() || has_ready_reconnection || !ready_users_.empty() ||
       !logon_gates_.empty() || !deferred_gates_.empty()) {
+    backlog_turn_time_ = now;
     ScheduleTurn();
   }
+}
+
+std::size_t RequestScheduler::ScaleCost(std::size_t cost) const {
+  return (cost * max_turn_cost_ + kTurnCost - 1) / kTurnCost;
 }
 
 void RequestScheduler::StartFrames(SchedulerList<RequestGate>& gates, std::size_t end_cost,
@@ -284,7 +321,7 @@ void RequestScheduler::ReleaseDeferredFrames(std::size_t max_cost, Time now) {
   for (std::size_t cost = 0; cost < max_cost && !deferred_gates_.empty();) {
     RequestGate& gate = deferred_gates_.front();
     cost += GetCost(gate.load_);
-    if (CanStart(gate.user_.get(), gate.load_, now)) {
+    if (CanStart(gate, gate.user_.get(), gate.load_, now)) {
       StartFrame(gate, now);
     } else {
       gate.unlink();
@@ -296,7 +333,7 @@ void RequestScheduler::ReleaseDeferredFrames(std::size_t max_cost, Time now) {
 
 void RequestScheduler::StartUserFrames(Time now) {
   SchedulerList<UserQueue> served_users;
-  while (!ready_users_.empty() && turn_cost_ < kTurnCost) {
+  while (!ready_users_.empty() && turn_cost_ < max_turn_cost_) {
     UserQueue& user = ready_users_.front();
     ready_users_.pop_front();
     if (user.gates_.empty()) continue;

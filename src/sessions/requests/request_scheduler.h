@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -15,6 +16,9 @@
 
 namespace godwit::sessions {
 
+// What a frame does in a sequence of lock, reads, writes and unlock.
+enum class LockStep : std::uint8_t { kNone, kLock, kAccess, kUnlock };
+
 // One frame of a client: a request, or an SMB compound.
 struct RequestLoad {
   // It releases or reclaims something, tests the connection, or is an administrator's.
@@ -23,6 +27,7 @@ struct RequestLoad {
   // False for a tree connect, which precedes the reconnections, and if a lease break waits.
   bool can_be_deferred = true;
   bool has_listing = false;
+  LockStep lock_step = LockStep::kNone;
   std::size_t transfer_byte_count = 0;  // Of the file data that it reads or writes.
 };
 
@@ -78,12 +83,19 @@ class RequestGate : public SchedulerHook {
  private:
   friend class RequestScheduler;
 
+  // Returns true if the frame has priority. A lock that has waited for its own turn gives that to
+  // the next few small frames, until its unlock, so no client can starve others with them.
+  bool TrackLocks(RequestLoad load);
+
   RequestScheduler& scheduler_;
   const std::string& client_address_;
   const Time creation_time_;
   UserQueuePointer user_;
   RequestLoad load_;
-  bool is_deferred_ = false;  // Of the held frame.
+  std::uint8_t lock_count_ = 0;            // Since the latest lock without priority.
+  std::uint8_t priority_frame_count_ = 0;  // Those that remain.
+  bool has_priority_ = false;              // Of the latest frame.
+  bool is_deferred_ = false;               // Of the held frame.
   Time hold_time_;
   Callback start_;
 };
@@ -161,6 +173,11 @@ class RequestScheduler {
   static constexpr std::size_t kReconnectionCost = 2;
   static constexpr std::size_t kBytesPerCost = std::size_t{64} << 10;
   static constexpr std::size_t kTurnCost = 64;
+  // During a backlog, turns shrink until one takes this long. A request in progress needs several,
+  // and a lock is held for about ten. The minimum costs below shrink in proportion.
+  static constexpr Duration kTurnDuration = 1ms;
+  static constexpr std::size_t kMinTurnCost = 8;
+  static constexpr std::uint8_t kPriorityFramesPerLock = 12;
   static constexpr std::size_t kMinLogonTurnCost = 8;
   static constexpr std::size_t kMinReconnectionTurnCost = 8;
   static constexpr std::size_t kMinDeferredTurnCost = 4;
@@ -203,7 +220,7 @@ class RequestScheduler {
   friend struct TrafficRecording;
   friend class UserQueue;
 
-  bool CanStart(UserQueue* user, RequestLoad load, Time now);
+  bool CanStart(const RequestGate& gate, UserQueue* user, RequestLoad load, Time now);
   // Returns true while logons or reconnections wait, or several of the latter are in progress.
   bool HasArrivals() const;
   bool MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load, Time now) const;
@@ -222,6 +239,8 @@ class RequestScheduler {
   void MarkReady(UserQueue& user);
   void ScheduleTurn();
   void RunTurn();
+  // Returns the part of the present turn that `cost` is of kTurnCost.
+  std::size_t ScaleCost(std::size_t cost) const;
   void StartFrames(SchedulerList<RequestGate>& gates, std::size_t end_cost, Time now);
   void StartReconnections(std::size_t end_cost, Time now);
   // Starts the frames, or passes them to their users' queues.
@@ -233,6 +252,8 @@ class RequestScheduler {
   Timer turn_timer_;
   std::uint64_t turn_ = 0;
   std::size_t turn_cost_ = 0;
+  std::size_t max_turn_cost_ = kTurnCost;
+  std::optional<Time> backlog_turn_time_;  // Of the latest turn, if that has left frames waiting.
   SchedulerList<RequestGate> urgent_gates_;
   SchedulerList<UserQueue> ready_users_;
   SchedulerList<RequestGate> logon_gates_;

@@ -17,6 +17,9 @@ constexpr RequestLoad kOrdinary{};
 constexpr RequestLoad kUrgent{.is_urgent = true};
 constexpr RequestLoad kReconnection{.is_urgent = true, .is_reconnection = true};
 constexpr RequestLoad kTransfer{.transfer_byte_count = std::size_t{1} << 20};
+constexpr RequestLoad kLockFrame{.lock_step = LockStep::kLock};
+constexpr RequestLoad kAccessFrame{.lock_step = LockStep::kAccess};
+constexpr RequestLoad kUnlockFrame{.is_urgent = true, .lock_step = LockStep::kUnlock};
 
 class RequestSchedulerTest : public testing::Test {
  protected:
@@ -116,6 +119,53 @@ TEST_F(RequestSchedulerTest, UrgentFramePassesTheBacklog) {
   AddBacklog(alice, 1000, 'a');
   Connect(alice, 'u').SendFrames(1, kUrgent);
   EXPECT_EQ(start_order, "u");
+}
+
+TEST_F(RequestSchedulerTest, OnlyALockHoldersAccessesPassTheBacklog) {
+  Connection& holder = Connect(alice);
+  holder.SendFrames(1, kLockFrame);
+  AddBacklog(alice, 1000, 'a');
+  holder.SendFrames(2, kAccessFrame);
+  holder.SendFrames(1, kUnlockFrame);
+  EXPECT_EQ(holder.start_count, 4);
+  holder.SendFrames(1, kAccessFrame);
+  EXPECT_EQ(holder.start_count, 4);
+}
+
+TEST_F(RequestSchedulerTest, OneLockLetsFewSmallFramesPass) {
+  Connection& holder = Connect(alice);
+  Connection& bulk_writer = Connect(alice);
+  for (Connection* connection : {&holder, &bulk_writer}) connection->SendFrames(1, kLockFrame);
+  AddBacklog(alice, 1000, 'a');
+  holder.SendFrames(1000, kLockFrame);
+  EXPECT_EQ(holder.start_count, 1 + RequestScheduler::kPriorityFramesPerLock);
+  bulk_writer.SendFrames(1, {.lock_step = LockStep::kAccess, .transfer_byte_count = 1 << 20});
+  EXPECT_EQ(bulk_writer.start_count, 1);
+}
+
+TEST_F(RequestSchedulerTest, LockHolderKeepsItsUsersRateLimit) {
+  SetLimit({.requests_per_second = 100});
+  Connect(alice, 'l').SendFrames(1000, kLockFrame);
+  simulation.RunFor(1s);
+  EXPECT_NEAR(static_cast<double>(start_order.size()), 110, 1);
+}
+
+TEST_F(RequestSchedulerTest, TurnsShrinkWhileTheyTakeLong) {
+  AddBacklog(alice, 5000, 'a');
+  // Returns the frames of the next turn, which begins after `delay`.
+  const auto run_turn = [this](Duration delay) {
+    process.Pause();
+    simulation.RunFor(delay);
+    process.Resume();
+    start_order.clear();
+    EXPECT_TRUE(simulation.RunUntil([this] { return !start_order.empty(); }));
+    return start_order.size();
+  };
+  EXPECT_EQ(run_turn(5ms), RequestScheduler::kTurnCost);
+  for (int index = 0; index < 20; ++index) run_turn(5ms);
+  EXPECT_EQ(run_turn(5ms), RequestScheduler::kMinTurnCost);
+  for (int index = 0; index < 30; ++index) run_turn(0ms);
+  EXPECT_EQ(run_turn(0ms), RequestScheduler::kTurnCost);
 }
 
 TEST_F(RequestSchedulerTest, UsersTakeTurnsWhateverTheirConnectionCounts) {

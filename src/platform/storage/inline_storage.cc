@@ -48,6 +48,7 @@ void InlineStorage::RunLoop(Callback set_up_primary_thread) {
   if (last_thread_number_ == kNoThread) set_up_primary_thread_ = std::move(set_up_primary_thread);
   bool needs_thread = true;
   while (!has_loop_stopped_.exchange(false)) {
+    needs_thread = needs_thread && !TryReturnLoopToPrimaryThread();
     if (needs_thread) {
       try {
         // Detached, because the watchdog does not wake when a thread exits.
@@ -105,11 +106,7 @@ bool InlineStorage::RunIterations(LoopThread& thread) {
   // An iteration comes first, so that the loop is served between two jobs that block.
   loop_.Post([] {});
   bool is_running = loop_.RunIteration();
-  while (is_running) {
-    if (std::exchange(is_primary_thread_waiting_, false)) {
-      loop_return_.Notify();
-      break;
-    }
+  while (is_running && !TryReturnLoopToPrimaryThread()) {
     if (!queue_.empty()) loop_.Post([] {});  // Keeps the loop from sleeping.
     loop_.BeginIteration();
     if (!RunQueuedJobs(thread)) break;
@@ -119,8 +116,16 @@ bool InlineStorage::RunIterations(LoopThread& thread) {
   return is_running;
 }
 
+bool InlineStorage::TryReturnLoopToPrimaryThread() {
+  if (!is_primary_thread_waiting_) return false;
+  is_primary_thread_waiting_ = false;
+  loop_return_.Notify();
+  return true;
+}
+
 bool InlineStorage::WaitForLoopReturn() {
-  loop_.Post([this] { is_primary_thread_waiting_ = true; });
+  is_primary_thread_waiting_ = true;
+  loop_.Post([] {});
   loop_return_.Wait();
   return !is_being_destroyed_;
 }

@@ -71,6 +71,8 @@ class InlineStorage final : public Storage {
   void RunLoopThread(ThreadNumber number);
   // Returns false if the loop has stopped, and true if it has moved to another thread.
   bool RunIterations(LoopThread& thread);
+  // Returns true if that thread was waiting for the loop. Requires: no other thread runs the loop.
+  bool TryReturnLoopToPrimaryThread();
   // Returns false if this object is being destroyed instead.
   bool WaitForLoopReturn();
   // These two return false if the loop has moved to another thread.
@@ -86,7 +88,6 @@ class InlineStorage final : public Storage {
   std::deque<Work> queue_;
   MovingAverage<128> job_duration_;
   bool is_offloading_ = false;
-  bool is_primary_thread_waiting_ = false;
 
   // Shared with the watchdog and with former threads of the loop.
   UniqueDescriptor watchdog_timer_;
@@ -95,6 +96,7 @@ class InlineStorage final : public Storage {
   std::atomic<pid_t> loop_thread_id_ = 0;
   std::atomic<int> thread_count_ = 0;
   std::atomic<bool> has_loop_stopped_ = false;
+  std::atomic<bool> is_primary_thread_waiting_ = false;
   std::atomic<bool> is_being_destroyed_ = false;
   ThreadSignal loop_return_;
   Callback set_up_primary_thread_;

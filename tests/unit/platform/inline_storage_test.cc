@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/fsuid.h>
 
 #include "effects/wait_queue.h"
@@ -125,6 +126,22 @@ TEST_F(InlineStorageTest, LoopStopsWhileThePrimaryThreadIsBlocked) {
     co_await storage.Run(JobLength::kShort, [&](FileSystem&) { has_run = true; });
   });
   EXPECT_TRUE(has_run);
+}
+
+TEST_F(InlineStorageTest, LoopContinuesAfterABlockedJobIfNoThreadCanStart) {
+  pthread_attr_t original_attributes;
+  pthread_attr_t attributes;
+  ASSERT_EQ(pthread_getattr_default_np(&original_attributes), 0);
+  ASSERT_EQ(pthread_attr_init(&attributes), 0);
+  ASSERT_EQ(pthread_attr_setstacksize(&attributes, std::size_t{1} << 60), 0);
+  RunOnLoop([&]() -> Task<> {
+    const pid_t primary_thread_id = gettid();
+    pthread_setattr_default_np(&attributes);
+    EXPECT_THROW(std::thread([] {}).join(), std::system_error);
+    EXPECT_TRUE(co_await ProbeIsInline(JobLength::kShort, 25 * InlineStorage::kWatchdogTimeout));
+    EXPECT_EQ(gettid(), primary_thread_id);
+    pthread_setattr_default_np(&original_attributes);
+  });
 }
 
 TEST_F(InlineStorageTest, UsesThePoolOnlyWhileTheStorageIsSlow) {

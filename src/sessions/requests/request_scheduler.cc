@@ -75,7 +75,7 @@ void RequestGate::Hold(UserQueuePointer user, RequestLoad load, Callback start) 
 RequestLoad RequestGate::ExemptFromRateLimit(const UserQueuePointer& user, RequestLoad load) {
   constexpr int kDivisor = RequestScheduler::kExemptionDivisor;
   const Time now = scheduler_.environment_.scheduler.GetTime();
-  load.can_be_deferred = false;
+  load.can_be_deferred = load.is_reconnection = false;
   if (!user || load.is_urgent || scheduler_.GetRateDelay(*user, now) <= 0s ||
       user->exemption_time_ >= now + kDivisor * RequestScheduler::kMaxExemption) {
     return load;
@@ -87,7 +87,7 @@ RequestLoad RequestGate::ExemptFromRateLimit(const UserQueuePointer& user, Reque
 }
 
 void RequestGate::ExemptHeldFrame() {
-  if (!IsHolding() || load_.is_urgent) return;
+  if (!IsHolding() || (load_.is_urgent && !load_.is_reconnection)) return;
   load_ = ExemptFromRateLimit(user_, load_);
   if (!load_.is_urgent && !is_deferred_) return;
   unlink();
@@ -174,7 +174,7 @@ bool RequestScheduler::HasArrivals() const {
 bool RequestScheduler::MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load,
                                  Time now) const {
   return now < gate.creation_time_ + kNewConnectionDuration && user != nullptr && !load.is_urgent &&
-         load.can_be_deferred && (HasArrivals() || !deferred_gates_.empty());
+         load.can_be_deferred && !gate.has_priority_ && (HasArrivals() || !deferred_gates_.empty());
 }
 
 bool RequestScheduler::AreOthersActive(const UserQueue& user, Time now) const {

@@ -214,6 +214,25 @@ TEST_F(RequestSchedulerTest, AwaitedBreakEndsTheDeferralOfItsConnection) {
   EXPECT_LT(start_order.find('b'), RequestScheduler::kTurnCost);
 }
 
+TEST_F(RequestSchedulerTest, AwaitedBreakLetsAReconnectionPassTheOthers) {
+  AddBacklog(alice, 1, 'a');
+  for (int index = 0; index < 100; ++index) Connect(alice, 'r').SendFrames(1, kReconnection);
+  Connection& lease_holder = Connect(bob, 'b');
+  lease_holder.SendFrames(1, kReconnection);
+  lease_holder.gate.ExemptHeldFrame();
+  simulation.RunFor(1s);
+  EXPECT_THAT(start_order, testing::StartsWith("b"));
+}
+
+TEST_F(RequestSchedulerTest, NewConnectionIsNotDeferredUnderItsLock) {
+  Connection& lock_holder = Connect(bob, 'b');
+  lock_holder.SendFrames(1, {.lock_step = LockStep::kLock});
+  AddBacklog(nullptr, 1000, 'l');
+  for (int index = 0; index < 100; ++index) Connect(alice, 'n').SendFrames(1);
+  lock_holder.SendFrames(1, {.lock_step = LockStep::kAccess});
+  EXPECT_EQ(start_order, "b");
+}
+
 TEST_F(RequestSchedulerTest, DeferredFramesKeepTheirUsersRateLimit) {
   SetLimit({.requests_per_second = 100});
   AddBacklog(nullptr, 1000, 'l');

@@ -8,6 +8,7 @@ godwit_add_library(namespace
     intents/name_recovery.cc
     intents/recovery_gate.cc
     recycling/bin_directories.cc
+    recycling/bin_retention.cc
     recycling/calendar.cc
     recycling/inner_bin_mover.cc
     recycling/recycle_bin.cc

@@ -22,33 +22,10 @@ bool IsAbsence(Status status) {
          status == Status::kNotADirectory;
 }
 
-// Returns true if the share's users have their own bin in the directory at `path`.
-bool IsTopDirectory(const proto::ShareEntry& share, std::string_view path) {
-  return path == share.path() ||
-         (share.has_home_directories() && GetParentPath(path) == share.path());
-}
-
 }  // namespace
 
 std::string RecycleBinExpiry::GetClientPath(std::string_view path) const {
   return files::EscapeName(path.substr(std::min(path.size(), tree_.root->path.size() + 1)));
-}
-
-// Returns the longest period of the shares that use the bin of `directory_path`. It is zero, and
-// nothing expires, if the nearest shares have no bin.
-std::uint32_t RecycleBinExpiry::GetRetentionDays(std::string_view directory_path,
-                                                 bool is_inner) const {
-  std::uint32_t days = 0;
-  std::pair<std::size_t, std::uint32_t> nearest_share;  // The size of its path, and its period.
-  for (const proto::ShareEntry& share : shares_) {
-    if (is_inner ? !files::IsAtOrBelow(directory_path, share.path())
-                 : !IsTopDirectory(share, directory_path)) {
-      continue;
-    }
-    days = std::max(days, share.recycle_days());
-    nearest_share = std::max(nearest_share, {share.path().size(), share.recycle_days()});
-  }
-  return is_inner && nearest_share.second == 0 ? 0 : days;
 }
 
 void RecycleBinExpiry::RecordStatus(std::string_view path, Status status) {
@@ -130,19 +107,8 @@ Task<> RecycleBinExpiry::UpdateIndex(const std::string& path, bool is_listed) {
   RecordStatus(services_.cluster_directory, files::ToStatus(updated));
 }
 
-// The read-only attribute of a file with another link is not the bin's to clear.
 Task<Status> RecycleBinExpiry::DeleteEntry(const std::string& path) {
-  files::FileService& files = services_.files;
-  const std::string client_path = GetClientPath(path);
-  const Status status = co_await files.DeletePath(tree_, client_path);
-  if (status != Status::kCannotDelete) co_return status;
-  const auto opened =
-      co_await files.Open(tree_, client_path, {.access = files::AccessMask::kWriteAttributes});
-  if (!opened) co_return opened.error();
-  if (opened->info.is_directory || opened->info.link_count == 1)
-    std::ignore = co_await files.SetAttributes(*opened->handle, {.is_read_only = false});
-  std::ignore = co_await files.Close(*opened->handle);
-  co_return co_await files.DeletePath(tree_, client_path);
+  return files::DeleteBinEntry(services_.files, tree_, GetClientPath(path));
 }
 
 Task<> RecycleBinExpiry::DeleteTree(const std::string& path) {
@@ -161,7 +127,7 @@ Task<> RecycleBinExpiry::DeleteTree(const std::string& path) {
 Task<bool> RecycleBinExpiry::ExpireBin(std::string bin_path, bool is_inner) {
   const Status status = co_await RepairDirectory(bin_path, bin_path);
   if (status != Status::kSuccess) co_return !IsAbsence(status);
-  const std::uint32_t days = GetRetentionDays(GetParentPath(bin_path), is_inner);
+  const std::uint32_t days = files::GetRetentionDays(shares_, GetParentPath(bin_path), is_inner);
   const std::string oldest_date = files::FormatDateDirectoryName(now_ - std::chrono::days(days));
   for (const std::string& user_path : co_await ListDirectories(bin_path)) {
     const std::vector<std::string> date_paths = co_await ListDateDirectories(user_path);
@@ -226,7 +192,7 @@ Task<> RecycleBinExpiry::SearchBins(const std::string& path) {
       continue;
     }
     Result<bool> is_inner = indexed_paths_.contains(child_path);
-    if (is_inner == false && !IsTopDirectory(share_, path)) {
+    if (is_inner == false && !share_.HasTopDirectory(path)) {
       const bool has_date_directory = co_await HasDateDirectory(child_path);
       const auto check_directory = [&](const files::Handle& directory) -> Task<Status> {
         files::RecycleBin& bin = services_.files.GetRecycleBin();
@@ -242,7 +208,7 @@ Task<> RecycleBinExpiry::SearchBins(const std::string& path) {
         co_await ExpireBin(child_path, /*is_inner=*/true);
       }
     }
-    if (is_inner == true || IsTopDirectory(share_, path))
+    if (is_inner == true || share_.HasTopDirectory(path))
       co_await RepairCopies(child_path, child_path);
   }
 }
@@ -260,7 +226,7 @@ Task<Result<void, std::string>> RecycleBinExpiry::ExpireBins() {
   indexed_paths_ = *std::move(index);
 
   std::vector<std::string> top_paths;
-  if (share_.has_home_directories()) top_paths = co_await ListDirectories(root_path);
+  if (share_.has_home_directories) top_paths = co_await ListDirectories(root_path);
   top_paths.push_back(root_path);
   for (const std::string& path : top_paths) {
     const std::string bin_path = JoinPath(path, files::kRecycleBinName);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "files/file_service.h"
-#include "godwit/proto/admin.pb.h"
+#include "namespace/recycling/bin_retention.h"
 
 namespace godwit::node {
 
@@ -21,8 +21,8 @@ class RecycleBinExpiry {
   };
 
   // `tree` is a privileged one of `share`, which is among `shares`.
-  RecycleBinExpiry(Services services, const files::Tree& tree, const proto::ShareEntry& share,
-                   std::span<const proto::ShareEntry> shares, WallTime now)
+  RecycleBinExpiry(Services services, const files::Tree& tree, const files::ShareRetention& share,
+                   std::span<const files::ShareRetention> shares, WallTime now)
       : services_(services), tree_(tree), share_(share), shares_(shares), now_(now) {}
 
   // Continues after an error, and returns the first.
@@ -30,7 +30,6 @@ class RecycleBinExpiry {
 
  private:
   std::string GetClientPath(std::string_view path) const;
-  std::uint32_t GetRetentionDays(std::string_view directory_path, bool is_inner) const;
   void RecordStatus(std::string_view path, Status status);
   Task<std::vector<files::ListEntry>> ListEntries(const std::string& path);
   Task<std::vector<std::string>> ListDirectories(const std::string& path);
@@ -49,8 +48,8 @@ class RecycleBinExpiry {
 
   Services services_;
   const files::Tree& tree_;
-  const proto::ShareEntry& share_;
-  std::span<const proto::ShareEntry> shares_;
+  const files::ShareRetention& share_;
+  std::span<const files::ShareRetention> shares_;
   const WallTime now_;
   std::set<std::string> indexed_paths_;
   bool is_searching_ = false;

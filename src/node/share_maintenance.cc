@@ -8,6 +8,7 @@
 #include "files/handles/handle.h"
 #include "identity/shares.h"
 #include "namespace/recycling/calendar.h"
+#include "namespace/recycling/recycle_bin.h"
 #include "node/recycle_bin_expiry.h"
 #include "volumes/mount_session.h"
 #include "volumes/share_roots.h"
@@ -32,7 +33,30 @@ std::string FormatTime(const char* format, WallTime time) {
 
 std::string DescribeError(std::errc error) { return std::make_error_code(error).message(); }
 
+files::ShareRetention DescribeRetention(const proto::ShareEntry& share) {
+  return {share.path(), share.has_home_directories(), share.recycle_days()};
+}
+
+Task<std::vector<files::ShareRetention>> ListRetentions(identity::IdentityService& identities) {
+  std::vector<files::ShareRetention> retentions;
+  for (const proto::ShareEntry& share : co_await identities.ListShares())
+    retentions.push_back(DescribeRetention(share));
+  co_return retentions;
+}
+
 }  // namespace
+
+ShareMaintenance::ShareMaintenance(Environment environment, Storage& storage,
+                                   identity::IdentityService& identities, files::FileService& files,
+                                   std::string cluster_directory, bool is_only_node)
+    : environment_(environment),
+      storage_(storage),
+      identities_(identities),
+      files_(files),
+      cluster_directory_(std::move(cluster_directory)),
+      is_only_node_(is_only_node) {
+  files.GetRecycleBin().SetShareLister([&identities] { return ListRetentions(identities); });
+}
 
 void ShareMaintenance::HandleView(const cluster_log::View& view) {
   is_master_ = view.recovery_master == environment_.self.id && view.HasMember(environment_.self);
@@ -110,9 +134,10 @@ Task<Result<void, std::string>> ShareMaintenance::ExpireDeletedFiles(const proto
   const files::Calendar::Estimate now = co_await files_.GetCalendar().EstimateTime();
   if (now.clock_count == 1 && !is_only_node_)
     co_return Fail(std::string("no other node's clock confirms the date"));
-  const std::vector<proto::ShareEntry> shares = co_await identities_.ListShares();
-  co_return co_await RecycleBinExpiry({storage_, files_, cluster_directory_}, tree, share, shares,
-                                      now.earliest_time)
+  const files::ShareRetention retention = DescribeRetention(share);
+  const std::vector<files::ShareRetention> shares = co_await ListRetentions(identities_);
+  co_return co_await RecycleBinExpiry({storage_, files_, cluster_directory_}, tree, retention,
+                                      shares, now.earliest_time)
       .ExpireBins();
 }
 

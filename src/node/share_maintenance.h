@@ -20,13 +20,7 @@ namespace godwit::node {
 class ShareMaintenance {
  public:
   ShareMaintenance(Environment environment, Storage& storage, identity::IdentityService& identities,
-                   files::FileService& files, std::string cluster_directory, bool is_only_node)
-      : environment_(environment),
-        storage_(storage),
-        identities_(identities),
-        files_(files),
-        cluster_directory_(std::move(cluster_directory)),
-        is_only_node_(is_only_node) {}
+                   files::FileService& files, std::string cluster_directory, bool is_only_node);
 
   void HandleView(const cluster_log::View& view);
   void HandleShareChange();

@@ -24,7 +24,7 @@ Task<Status> InnerBinMover::RemoveDirectory(const std::string& path, EntryRemove
     }
     is_last = page->is_last;
   }
-  co_return co_await files_.DeletePath(tree_, client_path);
+  co_return co_await DeleteBinEntry(files_, tree_, client_path);
 }
 
 Task<Status> InnerBinMover::MoveFile(const std::string& path, const ListEntry& entry,
@@ -36,6 +36,7 @@ Task<Status> InnerBinMover::MoveFile(const std::string& path, const ListEntry& e
         JoinPath(parent_path, MakeRecycledName(entry.name, entry.info.file_id, collision_count)));
     status = co_await files_.RenamePath(tree_, old_path, new_path, /*can_replace=*/false);
     if (status != Status::kNotSameDevice) continue;
+    if (entry.info.is_read_only) co_return Status::kCannotDelete;  // It would keep both links.
     // CephFS lets a link cross a quota's boundary, but no rename.
     status = co_await files_.LinkPath(tree_, old_path, new_path, /*can_replace=*/false);
     if (status == Status::kSuccess) status = co_await files_.DeletePath(tree_, old_path);

@@ -36,12 +36,26 @@ CopyState SelectAncestorState(const access::Token* token, const Location& origin
              : SelectCopyState(token, original);
 }
 
-// Returns a target without its user.
-proto::RecycleTarget DescribeOuterBin(const TreeOptions& options) {
-  proto::RecycleTarget target;
-  target.set_is_inner_volume(!options.path_in_share.empty());
-  if (!target.is_inner_volume()) target.set_home_path(options.home_path);
-  return target;
+// Returns the nearest top directory's bin above `path` that keeps files at least as long as the bin
+// of `path` does. The result has no user.
+std::optional<proto::RecycleTarget> SelectOuterBin(const Tree& tree,
+                                                   std::span<const ShareRetention> shares,
+                                                   std::string_view path) {
+  const std::uint32_t inner_days = GetRetentionDays(shares, path, /*is_inner=*/true);
+  const auto has_top_directory = [&](const ShareRetention& share) {
+    return share.HasTopDirectory(path);
+  };
+  while (IsBelow(path, tree.root->path)) {
+    path = GetParentPath(path);
+    const bool is_root = path == tree.root->path;
+    if (!is_root && std::ranges::none_of(shares, has_top_directory)) continue;
+    proto::RecycleTarget target;
+    target.set_is_inner_volume(is_root && !tree.options.path_in_share.empty());
+    target.set_home_path(std::string(path.substr(tree.root->path.size())));
+    const std::uint32_t days = GetRetentionDays(shares, path, target.is_inner_volume());
+    if (days == 0 || (inner_days > 0 && days >= inner_days)) return target;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -53,10 +67,26 @@ std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle,
       (handle.has_created_file && !handle.is_directory)) {
     return std::nullopt;
   }
-  proto::RecycleTarget target = DescribeOuterBin(handle.tree->options);
+  const TreeOptions& options = handle.tree->options;
+  proto::RecycleTarget target;
   target.set_uid(caller.token->GetOptions().uid);
   target.set_user_name(caller.options.user_name);
+  target.set_is_inner_volume(!options.path_in_share.empty());
+  if (!target.is_inner_volume()) target.set_home_path(options.home_path);
   return target;
+}
+
+// The read-only attribute of a file with another link is not the bin's to clear.
+Task<Status> DeleteBinEntry(FileService& files, const Tree& tree, std::string client_path) {
+  const Status status = co_await files.DeletePath(tree, client_path);
+  if (status != Status::kCannotDelete) co_return status;
+  const auto opened =
+      co_await files.Open(tree, client_path, {.access = AccessMask::kWriteAttributes});
+  if (!opened) co_return opened.error();
+  if (opened->info.is_directory || opened->info.link_count == 1)
+    std::ignore = co_await files.SetAttributes(*opened->handle, {.is_read_only = false});
+  std::ignore = co_await files.Close(*opened->handle);
+  co_return co_await files.DeletePath(tree, client_path);
 }
 
 struct RecycleBin::Request {
@@ -318,8 +348,15 @@ Task<Status> RecycleBin::MoveInnerBin(const Handle& handle, const Location& dire
       co_await directories_.LookUpPath(*tree, JoinPath(directory.path, kRecycleBinName));
   if (!bin || !bin->metadata || !HasRecycleBinMarker(bin->GetName(), *bin->metadata))
     co_return Status::kDirectoryNotEmpty;
-  InnerBinMover mover(services_.files, *this, directories_, *tree,
-                      DescribeOuterBin(handle.tree->options), directory);
+  const auto target = SelectOuterBin(*tree, co_await list_shares_(), directory.path);
+  if (!target) {
+    services_.environment.logger.warn(
+        "cannot move the recycle bin out of path={:?}: each outer bin in this share has a shorter "
+        "period",
+        directory.path);
+    co_return Status::kDirectoryNotEmpty;
+  }
+  InnerBinMover mover(services_.files, *this, directories_, *tree, *target, directory);
   const Status status = co_await mover.MoveBin();
   if (status != Status::kSuccess && status != Status::kDirectoryNotEmpty) {
     services_.environment.logger.warn("cannot move the recycle bin out of path={:?}: {}",

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <vector>
 
 #include "files/handles/handle.h"
 #include "godwit/proto/files.pb.h"
 #include "namespace/recycling/bin_directories.h"
+#include "namespace/recycling/bin_retention.h"
 #include "namespace/recycling/calendar.h"
 #include "namespace/transactions/attempt_sequence.h"
 
@@ -14,6 +17,9 @@ class FileService;
 
 // Returns the bin that keeps the handle's file if the user of `caller` deletes it, if any.
 std::optional<proto::RecycleTarget> DescribeRecycleTarget(const Handle& handle, const Tree& caller);
+
+// Deletes a bin's entry even if it is read-only. `tree` is a privileged one.
+Task<Status> DeleteBinEntry(FileService& files, const Tree& tree, std::string client_path);
 
 // Chooses where a deleted name goes. A deletion's removal target only says whose bin that is. The
 // node that removes the name renames it instead, so an entry exists exactly if its deletion has
@@ -41,14 +47,18 @@ class RecycleBin {
   // Fails with kNotSameDevice if the storage refuses that destination.
   using DestinationUser = Function<Task<Status>(Destination&)>;
 
+  using ShareLister = std::function<Task<std::vector<ShareRetention>>()>;
+
   explicit RecycleBin(Services services) : services_(services) {}
+
+  void SetShareLister(ShareLister list_shares) { list_shares_ = std::move(list_shares); }
 
   // Precedes the acknowledgement of a deletion of the handle's link at `source`, which must not
   // proceed if this fails. It creates the destination's directories.
   Task<Status> PrepareDeletion(Handle& handle, const Tree& caller, const Location& source);
 
   // Precedes the deletion of a directory that is not empty. Succeeds if its only entry was an
-  // inner bin, which InnerBinMover has removed.
+  // inner bin, which InnerBinMover has removed. That shortens no file's period.
   Task<Status> MoveInnerBin(const Handle& handle, const Location& directory);
 
   // Returns true if `path` is a bin or a part of one, so that its deletion is final.
@@ -93,6 +103,7 @@ class RecycleBin {
   Task<Status> RunRequest(Request request);
 
   Services services_;
+  ShareLister list_shares_ = []() -> Task<std::vector<ShareRetention>> { co_return {}; };
   BinDirectories directories_{services_.transactions, services_.pinner};
 };
 

@@ -13,6 +13,7 @@ import godwit
 from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from loop_volume import LoopVolume
+from name_helpers import get_status
 from permissions.share_site import GID, PASSWORD, UIDS, Site
 from permissions.test_recycle_bin import (DELETE_ON_CLOSE, DISPOSITION_CLASS, enable_bin,
                                           get_user_path, list_kept_files, read_file)
@@ -254,6 +255,45 @@ def test_directory_of_a_quota_can_be_deleted_after_the_bin_is_turned_off(root_si
     site.cluster.run_cli("share", "set", site.share, "--recycle-days", 0)
     site.sessions["hanna"].delete(site.share, path)
     assert len(list(site.directory.glob("volume/#recycle/hanna-*/*/project/plan"))) == 1
+
+
+@pytest.mark.parametrize("outer_days, inner_days, deletes_through_inner, bin_directory", [
+    (1, 365, False, "volume/cad"), (0, 365, False, "volume/cad"), (365, 1, False, "volume"),
+    (365, 1, True, "volume/cad/project"), (7, 7, True, "volume/cad")])
+def test_deletion_of_a_quota_shortens_no_period(
+        root_site, exit_stack, outer_days, inner_days, deletes_through_inner, bin_directory):
+    """The quota's bin has the longer period of the two shares that contain it."""
+    site, session = root_site, root_site.sessions["hanna"]
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    session.mkdir(site.share, "volume/cad")
+    session.rename(site.share, path, "volume/cad/project")
+    site.cluster.run_cli("share", "set", site.share, "--recycle-days", outer_days)
+    share = add_share(site, exit_stack, "volume/cad", inner_days)
+    site.create_file("erik", "volume/cad/project/plan")
+    site.sessions["erik"].delete(share, "project/plan")
+    address = (share, "project") if deletes_through_inner else (site.share, "volume/cad/project")
+    is_refused = bin_directory == "volume/cad/project"
+    assert get_status(session.delete, *address) == (
+        "DIRECTORY_NOT_EMPTY" if is_refused else "SUCCESS")
+    [kept_path] = site.directory.rglob("plan")
+    assert kept_path.is_relative_to(site.directory / bin_directory / "#recycle")
+
+
+def test_quota_with_a_read_only_directory_in_its_bin_can_be_deleted(root_site, exit_stack):
+    """Explorer gives that attribute to a directory that has its own icon."""
+    site, session = root_site, root_site.sessions["hanna"]
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    session.mkdir(site.share, f"{path}/cad")
+    enable_bin(site).create_file("erik", f"{path}/cad/deck")
+    with session.open(site.share, f"{path}/cad", "m", "rwd") as directory:
+        directory.set_info(is_read_only=True)
+        site.sessions["erik"].delete(site.share, f"{path}/cad/deck")
+        directory.set_info(is_read_only=False)
+    session.delete(site.share, f"{path}/cad")
+    session.delete(site.share, path)
+    assert len(list(site.directory.glob("volume/#recycle/erik-*/*/project/cad/deck"))) == 1
 
 
 @known_issue

@@ -299,20 +299,35 @@ LogResult<Snapshot> ClusterLog::ReadSnapshot() {
   return snapshot;
 }
 
-// No reader passes the gap before `view_index` until the snapshot is published, so an interrupted
-// call has no effect.
 LogResult<> ClusterLog::ContinueAt(LogIndex view_index, ClusterState state, std::string payload) {
   const auto entries = Directory::Open(file_system_, cluster_directory_, kEntryDirectory);
   if (!entries) return Fail(entries.error());
-  const auto publish_entry = [&](LogIndex index, const std::string& content) {
-    return StagedFile::Create(file_system_, cluster_directory_, content)
-        .and_then([&](const StagedFile& file) {
-          return file.PublishAs(*entries, std::to_string(index));
-        });
+  return entries->DeleteIndexes([&](LogIndex index) { return index >= view_index; }).and_then([&] {
+    return PublishContinuation(view_index, std::move(state), std::move(payload));
+  });
+}
+
+// No reader passes the gap before `view_index` until the snapshot is published, so an interrupted
+// call has no effect.
+LogResult<> ClusterLog::PublishContinuation(LogIndex view_index, ClusterState state,
+                                            std::string payload) {
+  const auto entries = Directory::Open(file_system_, cluster_directory_, kEntryDirectory);
+  if (!entries) return Fail(entries.error());
+  const auto publish_entry = [&](LogIndex index, const std::string& content) -> LogResult<> {
+    const auto file = StagedFile::Create(file_system_, cluster_directory_, content);
+    if (!file) return Fail(file.error());
+    auto published = file->PublishAs(*entries, std::to_string(index));
+    // A failed link is a conflict too, so only a read shows that an earlier call has succeeded.
+    if (!published && state.index == 0 && published.error().code == LogErrorCode::kConflict &&
+        EntryReader::Open(file_system_, cluster_directory_).and_then([&](const auto& reader) {
+          return reader.ReadEntry(index);
+        })) {
+      return {};
+    }
+    return published;
   };
   const StateReference previous_state{state.index, std::exchange(state.view.generation, {})};
-  auto result = entries->DeleteIndexes([&](LogIndex index) { return index >= view_index; });
-  if (result) result = publish_entry(view_index, EncodeState(previous_state, state));
+  auto result = publish_entry(view_index, EncodeState(previous_state, state));
   if (result) {
     result =
         publish_entry(view_index + 1, EncodeBatch({view_index, Generation{view_index}}, payload));

@@ -88,6 +88,9 @@ class ClusterLog {
   // and deletes all earlier entries. Requires: `view_index` is kRecoveryIndexGap or more beyond the
   // tail, and `state` is the latest but for its modes.
   LogResult<> ContinueAt(LogIndex view_index, ClusterState state, std::string payload);
+  // The same, but keeps what an earlier call has left. If `state` is that of entry 0, calls with
+  // equal arguments can be repeated, also concurrently.
+  LogResult<> PublishContinuation(LogIndex view_index, ClusterState state, std::string payload);
 
  private:
   template <typename Read>

@@ -25,6 +25,10 @@ LogIndex GetLastIndex(const VerifiedReplica& replica) {
   return std::max(replica.store.GetPosition().index(), ToInteger(replica.last_view.generation));
 }
 
+LogIndex GetLastIndex(const Replica::Image& replica) {
+  return std::max(replica.contents.position().index(), ToInteger(replica.last_view.generation));
+}
+
 // Transaction IDs are random, and every batch has one, so they identify a history even after its
 // entries are compacted.
 bool LacksTransactionOf(const Store& store, const Store& other) {
@@ -181,19 +185,21 @@ std::string DescribeRetainedModes(const cluster_log::NodeModes& modes) {
                      fmt::join(ids, ","));
 }
 
+bool ReplacesLogOf(const cluster_log::ClusterState& state, const Replica::Image& replica) {
+  return GetLastIndex(replica) > 0 && state.index == 0 &&
+         replica.last_view.cluster_id != state.cluster_id;
+}
+
 LogResult<> ContinueReplacedLog(FileSystem& file_system, const std::string& cluster_directory,
+                                const cluster_log::ClusterState& state,
                                 const Replica::Image& replica) {
-  const LogIndex last_index =
-      std::max(replica.contents.position().index(), ToInteger(replica.last_view.generation));
-  ClusterLog log(file_system, cluster_directory);
-  const auto state = log.ReadState();
-  if (!state) return Fail(state.error());
-  if (last_index == 0 || state->index > 0 || replica.last_view.cluster_id == state->cluster_id)
-    return {};
-  const LogIndex view_index = last_index + cluster_log::kRecoveryIndexGap;
+  // The rounding gives hosts with different replicas one index, so they can run this concurrently.
+  constexpr LogIndex kAlignment = 2 * cluster_log::kRecoveryIndexGap;
+  const LogIndex view_index = (GetLastIndex(replica) / kAlignment + 2) * kAlignment;
   Batch snapshot = Store().ExportSnapshot();
   snapshot.mutable_position()->set_index(view_index + 1);
-  return log.ContinueAt(view_index, *state, snapshot.SerializeAsString());
+  return ClusterLog(file_system, cluster_directory)
+      .PublishContinuation(view_index, state, snapshot.SerializeAsString());
 }
 
 Result<std::string, std::string> RecoverFromRollback(

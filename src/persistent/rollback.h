@@ -63,10 +63,14 @@ cluster_log::NodeModes SelectLastingModes(cluster_log::NodeModes modes);
 // Returns a sentence for the administrator with a line feed before it; nothing without modes.
 std::string DescribeRetainedModes(const cluster_log::NodeModes& modes);
 
-// Continues an unused log far beyond every index that `replica` has seen of another cluster's, so
-// that no fencing token repeats. Does nothing for any other log, or without such a replica.
+// Returns true if `state` is that of an unused log, and `replica` has seen another cluster's.
+bool ReplacesLogOf(const cluster_log::ClusterState& state, const Replica::Image& replica);
+
+// Continues such a log far beyond every index that `replica` has seen, so that no fencing token
+// repeats.
 cluster_log::LogResult<> ContinueReplacedLog(FileSystem& file_system,
                                              const std::string& cluster_directory,
+                                             const cluster_log::ClusterState& state,
                                              const Replica::Image& replica);
 
 // Continues the log far beyond every index that the replica has seen, so that no generation and no

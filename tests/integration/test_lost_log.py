@@ -1,6 +1,8 @@
 """A cluster directory that has lost entries, was rolled back or was replaced loses no commit."""
 
+import concurrent.futures
 import contextlib
+import errno
 import os
 import re
 import shutil
@@ -47,9 +49,13 @@ def take_snapshot(cluster):
     return revert
 
 
-def recreate_cluster_directory(cluster, node_id):
+def empty_cluster_directory(cluster):
     shutil.rmtree(get_cluster_directory(cluster))
     get_cluster_directory(cluster).mkdir()
+
+
+def recreate_cluster_directory(cluster, node_id):
+    empty_cluster_directory(cluster)
     return run_daemon(cluster, node_id, "--create-cluster")
 
 
@@ -410,17 +416,53 @@ def test_recovery_fences_a_crashed_host(start_slow_cluster, tmp_path):
     wait_until(lambda: agent_log.exists() and "nodename=1" in agent_log.read_text(), 30)
 
 
-def test_token_increases_after_the_cluster_directory_is_recreated(start_cluster):
-    def get_lock_token():
-        with cluster.connect() as session:
-            handle = session.open("data", "file", "rw", disposition="open_if", fencing_tokens=True)
-            return handle.lock(0, 1)
+def get_lock_token(cluster):
+    with cluster.connect() as session:
+        handle = session.open("data", "file", "rw", disposition="open_if", fencing_tokens=True)
+        return handle.lock(0, 1)
 
+
+def test_token_increases_after_the_cluster_directory_is_recreated(start_cluster):
     cluster = start_cluster(2)
     for _ in range(2):
-        old_token = get_lock_token()
+        old_token = get_lock_token(cluster)
         cluster.stop()
         recreate_cluster_directory(cluster, 0)
         run_daemon(cluster, 1, "--create-cluster")  # A repetition changes nothing.
         cluster.start()
-        assert get_lock_token() > old_token
+        assert get_lock_token(cluster) > old_token
+
+
+@pytest.mark.parametrize("path", ["log/??*", "log/??*[02468]", "snapshots/*", "audit/*"])
+def test_interrupted_creation_is_completed_by_its_repetition(start_slow_cluster, path):
+    cluster, storage = start_slow_cluster(1)
+    old_token = get_lock_token(cluster)
+    cluster.stop()
+    empty_cluster_directory(cluster)
+    with storage.add_rule("link", "create", path=f"cluster/{path}", error=errno.EIO):
+        assert run_daemon(cluster, 0, "--create-cluster", check=False).returncode == 1
+    run_daemon(cluster, 0, "--create-cluster")
+    assert find_files_with(get_cluster_directory(cluster) / "audit", b"was created anew")
+    cluster.start()
+    assert get_lock_token(cluster) > old_token
+
+
+def test_delayed_creation_spares_the_log_of_another_host(start_slow_cluster):
+    cluster, storage = start_slow_cluster(2)
+    old_token = get_lock_token(cluster)
+    cluster.stop()
+    empty_cluster_directory(cluster)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        # The gap in the audit log is the first change after the read of the unused log.
+        with storage.add_rule("write", path="cluster/audit/*_1_*", block=True,
+                              max_count=1) as rule:
+            delayed_creation = executor.submit(run_daemon, cluster, 1, "--create-cluster")
+            rule.wait_until_blocked()
+            run_daemon(cluster, 0, "--create-cluster")
+            cluster.start()
+            commit_to_replica(cluster, 0, b"saved")
+            cluster.stop()
+        delayed_creation.result()
+    cluster.start()
+    assert get_value(cluster) == "saved"
+    assert get_lock_token(cluster) > old_token

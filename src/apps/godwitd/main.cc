@@ -62,19 +62,21 @@ int CreateCluster(const Configuration& configuration) {
   const std::uint64_t id = platform::GenerateRandomInteger();
   // A cluster directory that replaces a lost one must not admit the nodes that were removed.
   const persistent::Replica::Image replica = ReadReplica(configuration.state_directory);
-  const persistent::LastView& last_view = replica.last_view;
-  const auto state = log.CreateCluster(id, last_view.modes)
-                         .and_then([&] {
-                           return persistent::ContinueReplacedLog(*file_system, directory, replica);
-                         })
-                         .and_then([&] { return log.ReadState(); });
+  const auto state =
+      log.CreateCluster(id, replica.last_view.modes).and_then([&] { return log.ReadState(); });
   if (!state) return ReportError(state.error().message, EXIT_FAILURE);
+  // The continuation comes last, because a repetition after it does nothing.
+  if (persistent::ReplacesLogOf(*state, replica)) {
+    const auto recorded =
+        RecordAuditGap(*file_system, configuration, "the cluster directory was created anew");
+    if (!recorded) return ReportError(recorded.error(), EXIT_FAILURE);
+    const auto continued =
+        persistent::ContinueReplacedLog(*file_system, directory, *state, replica);
+    if (!continued) return ReportError(continued.error().message, EXIT_FAILURE);
+  }
   fmt::print("The cluster directory {:?} is initialized.{}\n", directory,
              persistent::DescribeRetainedModes(state->view.modes));
-  if (state->cluster_id != id || !last_view.cluster_id) return EXIT_SUCCESS;
-  const auto recorded =
-      RecordAuditGap(*file_system, configuration, "the cluster directory was created anew");
-  return recorded ? EXIT_SUCCESS : ReportError(recorded.error(), EXIT_FAILURE);
+  return EXIT_SUCCESS;
 }
 
 // A client may have cancelled such a deletion since. The intent of a rename removes no content.

@@ -35,7 +35,11 @@ std::optional<HttpRequest> ReceiveRequest(int socket) {
     char buffer[4096];
     const ssize_t size = recv(socket, buffer, sizeof(buffer), 0);
     if (size <= 0) break;
-    input.append(buffer, size);
+    // A shell script's lines can end without a carriage return, which the parser requires.
+    for (const char character : std::string_view(buffer, size)) {
+      if (character == '\n') input += '\r';
+      if (character != '\r') input += character;
+    }
     boost::beast::error_code error;
     input.erase(0, parser.put(boost::asio::buffer(input), error));
     if (!error) return parser.release();
@@ -62,7 +66,8 @@ void SendResponse(int socket, const HttpResponse& response, bool has_body) {
 void ServeConnection(int socket, HttpServer::Handler& handler) {
   const std::optional<HttpRequest> request = ReceiveRequest(socket);
   if (!request || !request->target().starts_with('/')) return;
-  const std::string_view target = request->target();
+  std::string_view target = request->target();
+  while (target.starts_with("//")) target.remove_prefix(1);  // A base URL can end with a slash.
   const bool is_head = request->method() == http::verb::head;
   SendResponse(socket,
                is_head || request->method() == http::verb::get

@@ -135,6 +135,19 @@ def test_http_server_closes_the_connection_of_an_invalid_request(
     assert send_request(address, "/metrics")[0] == 200
 
 
+@pytest.mark.parametrize("data", [
+    b"GET /health HTTP/1.0\n\n", b"GET /health HTTP/1.1\r\nHost: node\r\n\n",
+    b"GET //health HTTP/1.1\r\n\r\n"], ids=["line feeds", "last line feed", "two slashes"])
+def test_http_server_answers_the_request_of_a_shell_script(start_cluster, allocate_address, data):
+    address = allocate_address()
+    start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
+    with socket.create_connection(address.split(":"), timeout=60) as connection:
+        connection.sendall(data)
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        assert response.status in (200, 503)  # A loaded host can miss the check's timeout.
+
+
 def assert_condition(cluster, address, state, description):
     assert send_request(address, "/health") == (503, state + "\n")
     problems = query_cli(cluster, "doctor", exit_code=10)["problems"]

@@ -29,6 +29,7 @@ struct UndatedSnapshot {
   VersionTime time;
   std::uint64_t inode = 0;
   SnapshotAddress address;
+  VersionTime range_end = time;  // Of the last attempt's times.
 };
 
 VersionTime ToVersionTime(absl::Time time) {
@@ -97,7 +98,8 @@ SystemResult<std::optional<SnapshotTime>> ReadSnapshotTime(FileSystem& file_syst
 }
 
 // Several of these can have one time. Then each gets a later one that follows from its own name and
-// inode. Consecutive times would pass the label of an expired snapshot to the next.
+// inode. Consecutive times would pass the label of an expired snapshot to the next. So would
+// overlapping ranges of the attempts.
 void AddUndatedSnapshots(std::vector<UndatedSnapshot> pending,
                          std::map<VersionTime, SnapshotAddress>& snapshots) {
   std::map<VersionTime, int> counts;
@@ -111,7 +113,9 @@ void AddUndatedSnapshots(std::vector<UndatedSnapshot> pending,
     for (UndatedSnapshot& snapshot : pending) {
       const std::uint64_t hash =
           HashStoredPath(fmt::format("{} {} {}", snapshot.address.path, snapshot.inode, attempt));
-      snapshot.time += std::chrono::seconds(1 + hash % (60 * attempt));
+      const std::uint64_t range_size = 60 * attempt;
+      snapshot.range_end += std::chrono::seconds(range_size);
+      snapshot.time = snapshot.range_end - std::chrono::seconds(hash % range_size);
     }
   }
 }

@@ -188,13 +188,15 @@ def test_newest_versions_are_listed_if_not_all_fit(start_cluster):
     assert output.count("@GMT-") > 1000 and labels[-1] in output
 
 
+def read_versions(client, labels):
+    """Returns the content of `plan` for each label that has a snapshot."""
+    opens = {label: open_version(client, "plan", label) for label in labels}
+    return {label: read_data(client, file_id) for label, (status, file_id) in opens.items()
+            if status == Status.SUCCESS}
+
+
 def test_label_keeps_its_snapshot_after_another_expires(start_cluster, connect_smb):
     """The snapshots' directories have one time, as those of an unchanged root have."""
-    def read_versions(client, labels):
-        opens = {label: open_version(client, "plan", label) for label in labels}
-        return {label: read_data(client, file_id) for label, (status, file_id) in opens.items()
-                if status == Status.SUCCESS}
-
     cluster = start_cluster(2, arguments=["--set", "smb.snapshot_directory=.snapshots"])
     directory = cluster.share_directory / ".snapshots"
     for name in "abcd":
@@ -209,3 +211,22 @@ def test_label_keeps_its_snapshot_after_another_expires(start_cluster, connect_s
     assert read_versions(client, versions).items() <= versions.items()
     remaining = read_versions(client, list_versions(client, client.open_file("plan", "r")))
     assert sorted(remaining.values()) == [b"b", b"c", b"d"]
+
+
+def test_no_label_is_inherited_while_many_snapshots_of_one_time_expire(start_cluster, connect_smb):
+    """An expiry can end another snapshot's collision, which then gets an earlier label."""
+    cluster = start_cluster(1, arguments=["--set", "smb.snapshot_directory=.snapshots"])
+    # A response of list_versions has space for 81 labels.
+    directories = [cluster.share_directory / f".snapshots/hourly.{index}" for index in range(80)]
+    for directory in directories:
+        directory.mkdir(parents=True)
+        (directory / "plan").write_text(directory.name)
+    (cluster.share_directory / "plan").touch()
+    client = connect_smb(cluster, 0)
+    file_id = client.open_file("plan", "r")
+    labels = {}  # By snapshot.
+    for directory in directories:
+        new_labels = set(list_versions(client, file_id)) - set(labels.values())
+        labels |= {name: label for label, name in read_versions(client, new_labels).items()}
+        shutil.rmtree(directory)
+        assert labels.pop(directory.name.encode()) not in list_versions(client, file_id)

@@ -57,9 +57,9 @@ Result<CheckResult> ReopenAndCheckFile(FileSystem& file_system, DescriptorCloser
 
 }  // namespace
 
-Status VerifyName(FileSystem& file_system, const Location& location) {
+Status VerifyName(FileSystem& file_system, const Location& location, Coherence coherence) {
   const auto current =
-      file_system.GetMetadataAt(*location.parent.descriptor, GetNameInParent(location));
+      file_system.GetMetadataAt(*location.parent.descriptor, GetNameInParent(location), coherence);
   if (!current) return ToLookupStatus(current.error());
   return IsSameKind(*current, *location.metadata) ? Status::kSuccess : Status::kRetry;
 }

@@ -20,7 +20,8 @@ struct CheckResult {
   bool has_same_permissions = true;
 };
 
-Status VerifyName(FileSystem& file_system, const Location& location);
+Status VerifyName(FileSystem& file_system, const Location& location,
+                  Coherence coherence = Coherence::kEnforced);
 
 // Makes its calls on the entry's open `file` at once.
 Result<CheckResult> CheckFile(FileSystem& file_system, const Location& location, Descriptor file,

@@ -1,5 +1,6 @@
 #include "files/descriptors/descriptor_cache.h"
 
+#include "volumes/mount_session.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -10,11 +11,19 @@ bool IsOnOldMount(const CachedDescriptor& entry) {
   return root.has_moved && entry.device != root.device;
 }
 
+bool IsCephfsEditor(const Handle& handle) {
+  return HasAccess(handle, locking::Access::kWrite) &&
+         !HasAny(handle.share, locking::Access::kWrite) && !handle.is_directory && !handle.stream &&
+         IsCephfs(handle.tree->root->mount.info);
+}
+
 }  // namespace
 
 void DescriptorCache::Unpinner::operator()(CachedDescriptor* entry) const {
   if (--entry->pin_count > 0) return;
   cache->idle_entries_.push_back(*entry);
+  if (IsCephfsEditor(entry->handle))
+    cache->editors_[entry->file] = {entry, cache->environment_.scheduler.GetTime()};
   // The excess can occupy the whole budget, and then no AddDescriptor would evict it.
   if (cache->idle_entries_.size() > cache->max_idle_count_ && !cache->eviction_timer_.IsPending()) {
     cache->eviction_timer_.Start(kEvictionDelay,
@@ -33,6 +42,7 @@ DescriptorCache::Pin DescriptorCache::AddDescriptor(Handle& handle, Location& lo
     if (!handle.cached_descriptor->descriptor.IsAlias()) budget_.AddUsage(1);
   }
   Pin pin = PinDescriptor(*handle.cached_descriptor);
+  if (pin->descriptor.IsAlias()) EvictIdleEditor(pin->file);
   EvictIdleDescriptors();
   return pin;
 }
@@ -42,6 +52,9 @@ void DescriptorCache::RemoveDescriptor(Handle& handle) {
   idle_entries_.erase(idle_entries_.iterator_to(*handle.cached_descriptor));
   const std::unique_ptr<CachedDescriptor> entry = std::move(handle.cached_descriptor);
   entry->index_hook.unlink();
+  if (const auto editor = editors_.find(entry->file);
+      editor != editors_.end() && editor->second.entry == entry.get())
+    editors_.erase(editor);
   if (entry->descriptor.IsAlias()) {
     entry->descriptor = {};
     return CloseUnusedDescriptors();
@@ -222,15 +235,24 @@ void DescriptorCache::EvictIdleDescriptors() {
   const std::size_t extra_count = budget_.IsOperationShareReduced() ? kMaxExtraEvictionCount : 0;
   const std::size_t max_count =
       std::min(max_idle_count_, idle_entries_.size() - std::min(idle_entries_.size(), extra_count));
-  while (idle_entries_.size() > max_count) {
-    environment_.counters.Increment("files.descriptor_evictions");
-    if (const CachedDescriptor& entry = idle_entries_.front(); entry.IsDirty()) {
-      tasks_.Spawn(EvictDirtyDescriptor(entry.handle));
-    } else {
-      RemoveDescriptor(entry.handle);
-    }
-  }
+  while (idle_entries_.size() > max_count) EvictDescriptor(idle_entries_.front());
   CloseUnusedDescriptors();
+}
+
+void DescriptorCache::EvictIdleEditor(records::RecordKey file) {
+  const auto editor = editors_.find(file);
+  if (editor != editors_.end() && editor->second.entry->pin_count == 0 &&
+      environment_.scheduler.GetTime() - editor->second.use_time >= kMinEditorIdleTime)
+    EvictDescriptor(*editor->second.entry);
+}
+
+void DescriptorCache::EvictDescriptor(const CachedDescriptor& entry) {
+  environment_.counters.Increment("files.descriptor_evictions");
+  if (entry.IsDirty()) {
+    tasks_.Spawn(EvictDirtyDescriptor(entry.handle));
+  } else {
+    RemoveDescriptor(entry.handle);
+  }
 }
 
 Task<> DescriptorCache::SyncAndEvict(Handle& handle) {

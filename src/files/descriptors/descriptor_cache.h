@@ -5,6 +5,8 @@
 #include <set>
 #include <vector>
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "effects/environment.h"
 #include "files/descriptors/shared_descriptors.h"
 #include "files/handles/handle_table.h"
@@ -18,6 +20,10 @@ namespace godwit::files {
 // Handles that can write do not share descriptors, and a written one is synced before it is
 // evicted. The kernel therefore reports a failed writeback to every handle whose data it may have
 // lost.
+//
+// While any host has a CephFS file open for writing, no host may cache its metadata, and each open
+// of a reader makes the metadata server revoke that writer's capabilities. So a reader's open also
+// evicts the descriptor of the file's *editor*, a writer that denies writing, if that is idle.
 class DescriptorCache {
  public:
   struct Unpinner {
@@ -113,14 +119,22 @@ class DescriptorCache {
                                     &CachedDescriptor::index_hook>,
       boost::intrusive::key_of_value<FileOfEntry>, boost::intrusive::constant_time_size<false>>;
 
+  struct Editor {
+    CachedDescriptor* entry = nullptr;
+    Time use_time;
+  };
+
   static constexpr std::size_t kIndexCount = 2048;
   static constexpr std::size_t kMaxEvictingFileCount = 64;
   static constexpr Duration kEvictionDelay = 1ms;
   static constexpr Duration kMaxUnpinTime = 1s;
+  static constexpr Duration kMinEditorIdleTime = 100ms;
 
   Index& GetIndex(records::RecordKey file) { return indexes_[hash_value(file) % kIndexCount]; }
   Pin PinDescriptor(CachedDescriptor& entry);
   void EvictIdleDescriptors();
+  void EvictIdleEditor(records::RecordKey file);
+  void EvictDescriptor(const CachedDescriptor& entry);
   void CloseUnusedDescriptors();
   Task<> SyncAndEvict(Handle& handle);
   Task<> DiscardLostData(Handle& handle);
@@ -138,7 +152,8 @@ class DescriptorCache {
   // The entries that have been written, and all on network storage, by the hash of their file. In
   // one tree, each open and close would miss the processor's cache at every level.
   std::vector<Index> indexes_ = std::vector<Index>(kIndexCount);
-  boost::intrusive::list<CachedDescriptor> idle_entries_;  // Least recently used first.
+  boost::intrusive::list<CachedDescriptor> idle_entries_;          // Least recently used first.
+  boost::unordered_flat_map<records::RecordKey, Editor> editors_;  // On CephFS only.
   // The number of running EvictDirtyDescriptor calls, by file system ID and inode.
   std::map<std::uint32_t, std::map<std::uint64_t, std::size_t>> evictions_by_volume_;
   WaitQueue sync_completion_;

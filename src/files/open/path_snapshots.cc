@@ -2,12 +2,14 @@
 
 #include "file_store/access_rules.h"
 #include "file_store/client_paths.h"
+#include "file_store/entry_jobs.h"
 #include "file_store/validation_jobs.h"
 #include "files/handles/activity_profiler.h"
 #include "files/open/open_rules.h"
 #include "namespace/intents/recovery_gate.h"
 #include "namespace/resolution/path_resolver.h"
 #include "records/lock_service.h"
+#include "volumes/mount_session.h"
 #include "volumes/share_roots.h"
 
 namespace godwit::files {
@@ -33,10 +35,14 @@ Task<bool> PathSnapshots::IsUndeleted(const Tree& tree, Location& location) {
   }
   if (co_await resolver_.IsUnchanged(location)) co_return true;
   if (co_await resolver_.OpenDirectory(tree, location.parent) != Status::kSuccess) co_return false;
+  // CephFS reuses no inode number, so the answer to the lookup identifies the file.
+  const Coherence coherence = IsCephfs(tree.root->mount.info)
+                                  ? GetIdentityCoherence(GetIdentity(*location.metadata))
+                                  : Coherence::kEnforced;
   co_return co_await storage_.Run(
       MakeFileJobKey(tree.options.file_system_id, location.metadata->inode), JobLength::kShort,
       [&](FileSystem& file_system) {
-        return VerifyName(file_system, location) == Status::kSuccess;
+        return VerifyName(file_system, location, coherence) == Status::kSuccess;
       });
 }
 

@@ -12,6 +12,7 @@ godwit_add_test(files
     durability_test.cc
     expired_values_test.cc
     file_cluster.cc
+    idle_editor_test.cc
     io_test.cc
     listing_test.cc
     lost_writes_test.cc
@@ -28,6 +29,7 @@ godwit_add_test(files
     rename_test.cc
     repeated_deletion_test.cc
     replacement_test.cc
+    shared_calls_test.cc
     shared_descriptors_test.cc
     stream_test.cc
     times_test.cc

@@ -14,7 +14,9 @@ namespace {
 constexpr std::size_t kReservedThreadCount = 3;
 // A file with an older call may be blocked.
 constexpr Duration kMaxUnblockedCallAge = 100ms;
-// A busy host lowers a measurement's result, so it is repeated, at intervals that double.
+// A busy host lowers a measurement's result, so it is repeated, at intervals that double. Its burst
+// delays other calls, so that needs this many further waits too.
+constexpr std::size_t kWaitsPerMeasurement = 200;
 constexpr Duration kMinMeasurementInterval = 1s;
 constexpr Duration kMaxMeasurementInterval = 600s;
 constexpr std::size_t kSufficientThreadCount = kMaxServerThreadCount * 3 / 4;
@@ -25,6 +27,11 @@ constexpr std::size_t kSufficientThreadCount = kMaxServerThreadCount * 3 / 4;
 CallLimiter::FileKind CallLimiter::GetFileKind(std::string_view path) const {
   const bool is_cluster = !cluster_directory_.empty() && path.starts_with(cluster_directory_ + '/');
   return is_cluster && !path.ends_with("/audit") ? FileKind::kCluster : FileKind::kShare;
+}
+
+void CallLimiter::StartMeasurement() {
+  const std::lock_guard lock(mutex_);
+  RequestMeasurement();
 }
 
 void CallLimiter::RaiseThreadCount(std::size_t thread_count) {
@@ -191,6 +198,10 @@ void CallLimiter::RequestMeasurement() {
   if (!measure_server_ || thread_count_ >= kSufficientThreadCount) return;
   const Time now = ReadBootClock();
   if (now < next_measurement_time_) return;
+  if (required_wait_count_ > 0) {
+    --required_wait_count_;
+    return;
+  }
   next_measurement_time_ = Time::max();
   try {
     // The previous one has released `mutex_` for the last time.
@@ -207,6 +218,7 @@ void CallLimiter::RunMeasurement() {
   measurement_interval_ = std::clamp(thread_count ? 2 * measurement_interval_ : Duration::zero(),
                                      kMinMeasurementInterval, kMaxMeasurementInterval);
   next_measurement_time_ = ReadBootClock() + measurement_interval_;
+  if (thread_count) required_wait_count_ = kWaitsPerMeasurement;
 }
 
 }  // namespace godwit::platform

@@ -62,6 +62,8 @@ class CallLimiter {
   // Returns the kind of the files in the directory at `path`.
   FileKind GetFileKind(std::string_view path) const;
 
+  // Measures the server before any call waits, and so probably while the host is idle.
+  void StartMeasurement();
   // Raises the limits, if `thread_count` exceeds the earlier ones.
   void RaiseThreadCount(std::size_t thread_count);
 
@@ -165,6 +167,7 @@ class CallLimiter {
   std::map<Descriptor, std::shared_ptr<DeferredOpen>> deferred_opens_;
   std::map<Descriptor, FileId> unsynced_descriptors_;
   std::map<Descriptor, std::errc> close_errors_;
+  std::size_t required_wait_count_ = 0;  // Before the next measurement.
   Time next_measurement_time_;
   Duration measurement_interval_{};
   std::jthread measurement_;

@@ -296,8 +296,11 @@ std::unique_ptr<CallLimiter> CreateCallLimiter(const std::string& cluster_direct
           return statx(*path, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) == 0;
         });
       };
-  return std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count,
-                                       cluster_directory, std::move(measure_server));
+  auto limiter =
+      std::make_unique<CallLimiter>(GetFileId(*directory).device, max_deferred_close_count,
+                                    cluster_directory, std::move(measure_server));
+  limiter->StartMeasurement();
+  return limiter;
 }
 
 std::unique_ptr<FileSystem> CreateLimitedFileSystem(LeaseGuard* lease_guard, CallLimiter* limiter) {

@@ -20,6 +20,8 @@ constexpr int kBurstCallsPerThread = 8;
 // No call of a phase starts later, so that a lease renewal waits only briefly behind the burst.
 constexpr Duration kMaxSerialDuration = 500ms;
 constexpr Duration kMaxBurstDuration = 50ms;
+// The nodes of one mount start, and become busy, at the same time.
+constexpr int kMaxBurstDelayMs = 300;
 
 Duration GetDuration(const CallInterval& call) { return call.end_time - call.start_time; }
 
@@ -62,10 +64,12 @@ std::optional<std::size_t> MeasureMinThreadCount(const Function<bool() const>& c
   std::vector<CallInterval> calls;
   if (!TimeCalls(call, kSerialCallCount, kMaxSerialDuration, calls)) return std::nullopt;
 
+  std::this_thread::sleep_for(ReadBootClock().time_since_epoch() / 1us % kMaxBurstDelayMs * 1ms);
   std::vector<std::vector<CallInterval>> thread_calls(kMaxServerThreadCount);
   std::shared_mutex start_gate;
   try {
     std::vector<std::jthread> threads;
+    threads.reserve(thread_calls.size());
     const std::lock_guard gate_lock(start_gate);
     for (std::vector<CallInterval>& intervals : thread_calls) {
       threads.emplace_back([&] {

@@ -68,3 +68,63 @@ Bounds must not grow, so a node that is absent or not yet active gets no claim a
 **Its own gain**, in one pair of runs on a busy host: storage calls per request over the 12 s around the pause fell from 4.08 to 3.27, and the survivors' p50 during the outage from 59 to 36 ms.
 
 Holds are bounded in the same way. That lets a directory be deleted while its parent's master is silent, unless that has a hold in the parent.
+
+## Where the time goes now
+
+One run of ae45e0b8, of the same size and on the same cores, with 0.2% stolen time and other work on the host. Four earlier runs with the bypass had a p99 of 2.6 to 3.0 s.
+
+| Time after the pause | What happens | Limit |
+|---|---|---|
+| 0 to 0.3 s | As before | 0.26 s |
+| 0.3 to 3.4 s | 854 of the 3,125 surviving desktops come to a request that waits until the death | 3.25 s |
+| 3.4 to 5.1 s | The kernel closes the killed process's files. Its clients still have their connections | 0 |
+| 5.1 to 8.4 s | They reconnect, and half of them work again at 5.9 s. The survivors' p99 is 150 to 400 ms | |
+
+| Survivors' latency, ms | p50 | p99 |
+|---|--:|--:|
+| Before | 3.9 | 26 |
+| Until the last reconnection | 33 | 2,761 |
+
+A temporary build logged why each operation waited, in a run with 726 waiting desktops:
+
+| The request | Waits for the silent node's | Count | A promise demands it |
+|---|---|--:|---|
+| An open | Write caching | 380 | Yes, where a handle has that lease: its client may have cached writes and locks. About 90 were for a file that the node had closed, but could reopen without a message |
+| A lock or write | Read caching | 260 | Yes: it must follow the break |
+| A lock | Ranges in a file that it managed, which its registration has merged into one block | 195 | Only for those that it held |
+| Any | Handle caching, share mode or delegation | 50 | Yes, except for unused delegations |
+
+The counts add up to more than the desktops, because a repeated operation counts again.
+
+## What stands in the way
+
+**The survivors' p99 of 100 ms.** A desktop that waits for the death has about seven late requests, so 1% of the outage's requests is about 100 desktops. Some 550 wait for a lease that a client of the
+silent node really has. The popular files are open on every node, and a sole reader gets write caching too. No node can break such a lease before the silent one's own lease has ended.
+
+| Not built | It would remove | Why not |
+|---|--:|---|
+| A lock beyond the end of the file does not await the break of read caching | Up to 250 | No cached read could be stale, but the manual promises that order for every lock |
+| No write caching for a handle without write access | About 200 | Its client could no longer cache locks, and smbtorture expects it |
+| Exact ranges in a shared file's registration | Up to 195, if the silent node manages a hot file | Each lock of the master's own clients would take a round trip and a copy of all their ranges |
+| Returning a closed file's record after 1 s | About 90 | A later reopen would take a round trip |
+
+The p99 falls only slowly with the number of these desktops, because each waits for up to 3.3 s. With all four it would still be about 1 s, by an estimate.
+
+**Its own clients within 4.5 s.** On tmpfs, the same pause has them all working after 3.9 s. On FUSE the kernel sends a `FLUSH` for each open file of the killed process, one at a time, and
+releases its sockets only afterwards. That took 1.7 to 2.1 s with 2,500 handles, and grows with them. After a kill it also delays the proof of death, and so the survivors: their p99 was 2.0 s on slow storage, and
+0.30 s on tmpfs (12 nodes, 60,000 requests/s). On several hosts the node's addresses move at 3.5 s whatever its exit does, so this is a cost of one host.
+
+| Option | Why not |
+|---|---|
+| A helper process that shares the descriptors and closes the sockets first | The daemon would be reaped while the helper still has its locks, ports and mounts |
+| A peer destroys the sockets by `SOCK_DESTROY` | It needs `CAP_NET_ADMIN`, and the kernel names no owner of a socket. By its address, a peer could hit the destination of a move |
+| Closing idle descriptors | Three more storage calls for each handle that is used again |
+
+## The second round trip of a durable handle's lock
+
+It remains. These designs were examined, and none was built or measured:
+
+| Option | Why not |
+|---|---|
+| The master stores the backup only if it has granted the preceding lock | It is safe, but helps only a handle with one backup, which is under 3 s old. By an estimate that is a quarter of the office's locks, and a refusal would cost a backup again |
+| A tentative lock in every backup, which the guard drops if it conflicts at the death | Only the master knows of that conflict. Its copies would differ from its guard, and a second failure would lose the handle |

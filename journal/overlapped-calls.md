@@ -40,6 +40,18 @@ The figures are FUSE requests in a row, for which the client waits. Each row is 
 The whole sequence, without a bin, took 535 ms before and 383 ms after, in one run each on a busy host. The later build also has other changes. `budget_test`, which counts no close
 and none of the kernel's lookups, has 42 serial calls for Word's save instead of 45.
 
+At full size, [a creation and a rename each became about 1 ms faster](where-the-time-goes.md#the-headline-with-overlapped-calls), and the calls per request fell from 2.16 to 2.12. The same runs
+continued with `--rate 25000 --save-rate 300 --warmup 4 --duration 6`:
+
+| | Without these changes | With them |
+|---|---|---|
+| Stolen time, % | 1.8, 3.4, 0.3 | 2.5, 0.7, 0.5 |
+| A save's p50, ms | 211, 172, 92 | 107, 85, 90 |
+| Its p99, s | 6.6, 6.0, 3.3 | 4.9, 2.6, 2.8 |
+| Open p99, ms | 401, 109, 14 | 25, 28, 57 |
+
+That load [saturates one directory](#what-stands-in-the-way), so it shows no reliable gain.
+
 ## Why each is safe
 
 | Change | Invariant | Test in `overlapped_calls_test.cc` |
@@ -79,6 +91,10 @@ All were decided on paper.
 
 **The open p99 of 3 ms.** A creation is the path, the kernel's lookup, `create`, two attributes and `chmod`, and the last three each hold the inode's lock. At the measured 0.61 ms per call, with a bare echo's
 0.4 ms, that is 4.1 ms. Creations are 2.6% of the opens, so the p99 is above their median.
+
+**A save's p99 of 100 ms, if many users share a directory.** Linux holds a directory's lock for each creation, rename and unlink, with their lookups, and on FUSE for its sync. That is about 18 requests per save, or 12 ms,
+so one mount completes about 85 saves/s in one directory. The benchmark's nodes share a mount, and `save-storm` puts 32% of its users in one directory, which then gets 95 of 300 saves/s. In a trace of 200 saves/s on an overloaded host,
+`unlink`, `create` and `rename` had a p99 of 350 to 450 ms, and calls without that lock 9 ms. Hosts with mounts of their own do not share that lock; that was not measured.
 
 **1.3 calls per request.** These causes, from the trace at a tenth of the size, each keep a promise:
 

@@ -125,3 +125,36 @@ for its host for 0.9% of the time, and the others for at most 0.2%. A list has t
 
 The requests wait, mostly for storage calls in a row: no node is slower than another, and few slow requests fall into a stall. Creations are 2.6% of the opens, so the open p99 lies a little
 above a creation's median, which is 3.7 ms of calls and about 2 ms of round trips and thread switches.
+
+## The headline with overlapped calls
+
+4b8ffdee, which has [those changes](overlapped-calls.md), ran alternately with the same commit without them, three times each, after 35 s of warm-up, under the profiler. **Only one run had an undisturbed
+host**, so the tails compare nothing. The single figures are from that run. The nodes' later changes for processor time are not included.
+
+| | Without | With | Limit |
+|---|---|---|---|
+| Stolen time, % | 3.8, 0.7, 1.3 | 10.4, 1.7, 0 | |
+| **Latency, ms** | | | |
+| Open p50 | 2.33, 1.94, 2.10 | 8.35, 2.17, 1.65 | |
+| Open p99 | 14.1, 8.0, 9.3 | 49.6, 9.1, 5.5 | 4.1 |
+| The same from the scheduled time | 15.0, 8.7, 10.2 | 52.6, 9.6, 6.1 | |
+| Creation p50 | 6.90, 6.10, 6.42 | 17.9, 5.45, 4.80 | 4.1 |
+| Rename p50 | 10.9, 9.8, 10.1 | 24.1, 9.2, 8.2 | |
+| Deletion p50, which has not changed | 6.46, 5.59, 5.93 | 21.2, 6.12, 5.07 | |
+| Lock p99 | 11.9, 5.3, 7.2 | 38.0, 6.7, 3.2 | 0.4 |
+| Storage calls per request | 2.15, 2.16, 2.18 | 2.11, 2.12, 2.13 | 1.5 |
+| **Nodes: median/90%/last** | | | |
+| The measurement ends, s | | 10.00/10.42/10.42 | 10 |
+| Requests, in 1,000 | | 62.4/62.8/62.8 | |
+| All requests' p50 and p99, ms | | 0.90/0.95/0.95 and 6.9/7.2/7.2 | |
+| **The threads' time, us per request** | | | |
+| Processor time | 417, 423, 424 | 372, 422, 425 | 160 |
+| Computing: record, I/O and storage threads | | 104, 39, 35 | |
+| Sending and receiving | | 57 | |
+| In storage calls, running | | 35 | |
+| Polling, and waking threads | | 92 + 42 | |
+| Waiting for the storage; storage threads waiting for a core | | 832; 108 | |
+| The host: nodes, storage server, generator, idle | | 49%, 24%, 6%, 20% | |
+| **Why the last were last** | | 67% of the slowest 1% are renames, 12% listings, and 13% opens and creations. 94% were slow alone | |
+
+The runs with 1.3 and 1.7% stolen are the closest pair: a creation's median fell by 1.0 ms and a rename's by 0.9, while an open's and a deletion's rose by 0.1 and 0.2. A creation is now within a fifth of its limit.

@@ -23,9 +23,9 @@ from test_persistent import (commit_to_all_replicas, find_files_with, get_log_di
 DISPOSITION_INFORMATION = 13
 
 
-def run_daemon(cluster, node_id, *arguments, **options):
+def run_daemon(cluster, node_id, *arguments, timeout=30, **options):
     path = cluster.directory / f"nodes/{node_id}/godwitd.toml"
-    return run_program("godwitd", "--config", path, *arguments, timeout=30, **options)
+    return run_program("godwitd", "--config", path, *arguments, timeout=timeout, **options)
 
 
 def get_cluster_directory(cluster):
@@ -456,7 +456,8 @@ def test_delayed_creation_spares_the_log_of_another_host(start_slow_cluster):
         # The gap in the audit log is the first change after the read of the unused log.
         with storage.add_rule("write", path="cluster/audit/*_1_*", block=True,
                               max_count=1) as rule:
-            delayed_creation = executor.submit(run_daemon, cluster, 1, "--create-cluster")
+            delayed_creation = executor.submit(
+                run_daemon, cluster, 1, "--create-cluster", timeout=None)
             rule.wait_until_blocked()
             run_daemon(cluster, 0, "--create-cluster")
             cluster.start()

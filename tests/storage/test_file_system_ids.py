@@ -457,7 +457,7 @@ def test_a_share_needs_an_explicit_id_beside_a_slow_mount_of_another_capacity(
     first = mount_slow_storage()
     second = exit_stack.enter_context(
         SlowStorage(mount_tmpfs(exit_stack, tmp_path / "backing"), tmp_path / "second"))
-    for index in range(2100):
+    for index in range(1900):  # Below the limit of entries, so the search's timeout ends it.
         (first.backing_directory / str(index)).mkdir()
     cluster = start_cluster(1)
     add_share(cluster, "first", first.mount_point)

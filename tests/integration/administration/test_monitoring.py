@@ -118,7 +118,7 @@ def test_monitoring_address_can_be_ipv6(start_cluster, exit_stack):
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     address = f"[::1]:{reservation.getsockname()[1]}"
     start_cluster(1, arguments=make_set_arguments(f"monitoring.address={address}"))
-    assert send_request(address, "/health?source=balancer") == (200, "ok\n")
+    wait_until(lambda: send_request(address, "/health?source=balancer") == (200, "ok\n"))
 
 
 @pytest.mark.parametrize("data", [

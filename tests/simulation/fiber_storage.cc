@@ -1,5 +1,7 @@
 #include "simulation/fiber_storage.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "simulation/fiber.h"
 #include "simulation/simulation.h"
@@ -29,13 +31,22 @@ class FiberStorage::Worker {
     ScheduleResume();
   }
 
-  void ScheduleResume() {
+  void ScheduleResume(Duration delay = {}) {
     const auto resume = [this] {
       is_running_ = true;
       fiber_.Resume();
       is_running_ = false;
     };
-    simulation_.GetEventQueue().Schedule(simulation_.DrawStorageLatency(), resume, &storage_);
+    simulation_.GetEventQueue().Schedule(delay + simulation_.DrawStorageLatency(), resume,
+                                         &storage_);
+  }
+
+  bool IsRunning() const { return is_running_; }
+
+  void DelayJob(Duration duration) {
+    ScheduleResume(duration);
+    fiber_.Suspend();
+    WaitUntilRunnable();
   }
 
   // Hands a write that has passed its lease check to the storage, which applies it later.
@@ -150,6 +161,12 @@ void FiberStorage::SetLeaseExpiry(Time expiry) {
 void FiberStorage::SetPaused(bool is_paused) {
   is_paused_ = is_paused;
   if (!is_paused) WakeBlockedJobs();
+}
+
+void FiberStorage::DelayRunningJob(Duration duration) {
+  const auto worker = std::ranges::find_if(workers_, &Worker::IsRunning);
+  GODWIT_CHECK(worker != workers_.end(), "expected a call from a job of this storage");
+  (*worker)->DelayJob(duration);
 }
 
 void FiberStorage::WakeBlockedJobs() {

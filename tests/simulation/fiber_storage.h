@@ -35,6 +35,9 @@ class FiberStorage final : public Storage {
 
   void SetPaused(bool is_paused);
 
+  // Suspends the calling job for `duration`. Requires: the caller is a job of this storage.
+  void DelayRunningJob(Duration duration);
+
   // Lets suspended jobs test again whether they are paused, stalled or without a lease.
   void WakeBlockedJobs();
 

@@ -17,6 +17,7 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
     : cluster_(cluster),
       identity_(std::move(identity)),
       process_(cluster.GetSimulation(), id),
+      replica_(cluster.GetReplica(id), [this] { DelayReplicaWrite(); }),
       cryptography_(cluster.GetSimulation().GetRandom()),
       node_(
           {.environment = process_.GetEnvironment(Loop::kControl),
@@ -27,7 +28,7 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
           {.environment = process_.GetEnvironment(),
            .storage = record_storage_,
            .transport = process_.GetReliableTransport(),
-           .replica = cluster.GetReplica(id),
+           .replica = replica_,
            .cryptography = cryptography_,
            .address_backend = &address_backend_},
           cluster.GetScenario().node_options) {
@@ -39,6 +40,12 @@ Daemon::Daemon(Cluster& cluster, NodeId id, membership::ProcessIdentity identity
 Daemon::~Daemon() {
   process_.Crash();
   process_.GetEventLoop().DiscardPosts();
+}
+
+void Daemon::DelayReplicaWrite() {
+  const Duration max_delay = cluster_.GetScenario().max_replica_write_delay;
+  if (max_delay == Duration::zero()) return;
+  record_storage_.DelayRunningJob(cluster_.GetSimulation().GetRandom().DrawDuration({}, max_delay));
 }
 
 void Daemon::Kill() {

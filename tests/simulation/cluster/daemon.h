@@ -5,6 +5,7 @@
 
 #include "node/node.h"
 #include "simulation/cluster/address_backend.h"
+#include "simulation/cluster/delayed_replica.h"
 #include "simulation/cluster/lock_history.h"
 #include "simulation/cluster/movable_sockets.h"
 #include "simulation/fake_cryptography.h"
@@ -83,6 +84,7 @@ class Daemon final : membership::Host {
   std::uint64_t GetConfirmationCount();
   void RecordControlStall(Duration duration);
   void FenceMounts(const membership::MountNames& mounts);
+  void DelayReplicaWrite();
 
   Cluster& cluster_;
   membership::ProcessIdentity identity_;
@@ -101,6 +103,7 @@ class Daemon final : membership::Host {
   Inode::Entries cached_log_entries_;
   Process process_;
   FiberStorage& record_storage_ = process_.GetStorage();
+  DelayedReplica replica_;
   FakeCryptography cryptography_;
   AddressBackend address_backend_{cluster_, process_};
   MovableSockets sockets_{cluster_, *this};

@@ -73,6 +73,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "persistent.log_compacted",
     "persistent.read_delayed",
     "persistent.replica_disabled",
+    "persistent.replica_lagged",
     "persistent.replica_rejected",
     "persistent.snapshot_loaded",
     "records.batch_crossed_record",

@@ -76,6 +76,12 @@ Scenario DrawScenario(Random& random) {
   scenario.max_fault_interval = random.DrawOneOf({2s, 8s, 25s});
   scenario.fault_phase_duration = random.DrawDuration(10s, 40s);
   scenario.is_on_fuse = scenario.has_network_storage && random.DrawBool(0.5);
+  // Commits wait for a replica until its stall timeout, so only the shortest one allows a long
+  // delay.
+  const Duration stall_timeout = scenario.node_options.persistent.replica_stall_timeout;
+  scenario.max_replica_write_delay = stall_timeout == 1ms     ? 5000ms
+                                     : stall_timeout == 100ms ? 200ms
+                                                              : 0ms;
   return scenario;
 }
 

@@ -37,6 +37,7 @@ struct Scenario {
   bool is_on_fuse = false;  // Lookups open descriptors.
   Duration max_network_latency{};
   Duration max_storage_latency{};
+  Duration max_replica_write_delay{};
   std::size_t client_count = 0;
   Duration max_think_time{};
   Duration max_fault_interval{};

@@ -2,6 +2,7 @@
 
 #include "files/handles/handle.h"
 #include "records/leases/lease_table.h"
+#include "sessions/continuity/durable_service.h"
 
 namespace godwit::simulation {
 namespace {
@@ -78,7 +79,7 @@ void CachingClient::HandleExport() {
   NodeClient::HandleExport();
   has_moving_handle_ = std::exchange(cache_.daemon, nullptr) != nullptr;
   if (!has_moving_handle_) return;
-  previous_daemon_ = daemon_;
+  previous_handle_ = FindHandle(*daemon_);
   loss_time_ = export_time_;
 }
 
@@ -94,7 +95,7 @@ void CachingClient::LoseConnection() {
   NodeClient::LoseConnection();
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
   if (host == nullptr) return;
-  previous_daemon_ = host;
+  previous_handle_ = FindHandle(*host);
   const DaemonHistory& history = host->GetHistory();
   loss_time_ = std::min({simulation_.GetTime(), history.stop_time, history.death_time});
 }
@@ -177,8 +178,9 @@ Task<bool> CachingClient::Reconnect() {
           is_persistent_ ? "client.required_persistence" : "client.required_restoration",
           daemon_->GetId());
     }
+    const bool has_moved = FindHandle(*daemon_) != previous_handle_.lock();
     const bool can_lose_caching =
-        IsAwaited() || is_only_writer_ || daemon_ != previous_daemon_ || !is_lock_request_answered_;
+        IsAwaited() || is_only_writer_ || has_moved || !is_lock_request_answered_;
     is_drained_ = false;
     // Write caching stays, and its break is sent again. Other caching can have ended.
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;
@@ -204,6 +206,10 @@ Task<bool> CachingClient::Reconnect() {
     co_await ToggleLock();
   }
   co_return true;
+}
+
+sessions::DurableHandlePointer CachingClient::FindHandle(Daemon& daemon) const {
+  return daemon.GetNode().GetSessionManager().GetDurableService().GetTable().Find(handle_id_);
 }
 
 // Linux sends its cached writes unless the result is kOutdated.

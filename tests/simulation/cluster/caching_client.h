@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sessions/continuity/durable_handle.h"
 #include "simulation/cluster/cache_model.h"
 #include "simulation/cluster/node_client.h"
 
@@ -24,6 +25,7 @@ class CachingClient final : NodeClient {
 
   Task<Status> Open();
   Task<bool> Reconnect();
+  sessions::DurableHandlePointer FindHandle(Daemon& daemon) const;
   Task<> InspectLostFile();
   // Returns true if no conflicting request closes its handle in the grace period.
   bool IsAwaited() const;
@@ -64,7 +66,8 @@ class CachingClient final : NodeClient {
   bool has_moving_handle_ =
       false;  // Its cache counts as unprotected from the export to the import.
 
-  Daemon* previous_daemon_ = nullptr;
+  // On the node of its lost connection. Each move replaces it, also one back to that node.
+  std::weak_ptr<sessions::DurableHandle> previous_handle_;
   Duration loss_time_{};  // Of the handle's connection.
   sessions::HandleId handle_id_{};
   bool can_write_ = false;

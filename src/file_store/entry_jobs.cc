@@ -87,14 +87,18 @@ SystemResult<> RenameEntryByLink(FileSystem& file_system, const EntryName& sourc
 
 SystemResult<> LinkEntry(FileSystem& file_system, const EntryName& source, const EntryName& target,
                          FileIdentity file) {
-  const auto linked =
-      file_system.LinkFile(source.directory, source.name, target.directory, target.name);
-  if (linked) return {};
-  // GlusterFS can refuse an absent name that the file has had before, however often that is tried.
-  if (linked.error() == errc::file_exists) {
+  // The name that refuses a link can be gone by its lookup: the HiddenLinkSweeper removes a dead
+  // node's. But GlusterFS can refuse an absent name that the file has had before, however often
+  // that is tried.
+  constexpr int kMaxAttemptCount = 2;
+  SystemResult<> linked;
+  for (int attempt_count = 1;; ++attempt_count) {
+    linked = file_system.LinkFile(source.directory, source.name, target.directory, target.name);
+    if (linked) return {};
+    if (linked.error() != errc::file_exists) break;
     const auto existing = file_system.GetMetadataAt(target.directory, target.name);
-    if (!existing && existing.error() == errc::no_such_file_or_directory)
-      return Fail(errc::io_error);
+    if (existing || existing.error() != errc::no_such_file_or_directory) break;
+    if (attempt_count == kMaxAttemptCount) return Fail(errc::io_error);
   }
   const auto has_new_name = RefersToFile(file_system, target, file);
   // Another host has removed the target's directory, which therefore did not have the new name.

@@ -392,6 +392,20 @@ TEST_F(NetworkStorageTest, DistributedGlusterVolumeIsRefused) {
   EXPECT_THAT(client.service.GetStorageError(NodeId{0}), HasSubstr("distributed GlusterFS"));
 }
 
+// The sweeper has removed the hidden link that a dead node's equal request has left.
+TEST_F(NetworkStorageTest, ReplacingLinkSucceedsIfItsHiddenNameIsGoneAfterTheRefusal) {
+  volume.WriteFile("/share/target", "replaced");
+  Client client = Connect(0);
+  int link_count = 0;
+  volume.SetFaultInjector([&](const FileCall& call) -> std::optional<simulation::FileFault> {
+    if (call.operation != FileOperation::kLink || link_count++ > 0) return std::nullopt;
+    return simulation::FileFault{.error = std::errc::file_exists};
+  });
+  EXPECT_EQ(client.Link("file", "target", /*can_replace=*/true), kSuccess);
+  volume.SetFaultInjector(nullptr);
+  EXPECT_EQ(volume.ReadFile("/share/target"), "old");
+}
+
 TEST_F(NetworkStorageTest, LinkThatTheStorageRefusesForAnAbsentNameFails) {
   Client client = Connect(0);
   volume.DisableNoReplaceRename();

@@ -10,6 +10,8 @@ namespace {
 
 // A user who waits for a rate limit notices its change within this time.
 constexpr Duration kLimitCheckInterval = 500ms;
+// Logons and reconnections wait for this long only if many have arrived together.
+constexpr Duration kArrivalCongestionDelay = 50ms;
 
 // Returns the time that `count` items take at `rate` per second, which is unlimited if zero.
 Duration GetServiceTime(std::uint64_t count, std::uint64_t rate) {
@@ -279,6 +281,12 @@ void RequestScheduler::RunTurn() {
         std::clamp(now - *start_time > kTurnDuration ? max_turn_cost_ * 7 / 8 : max_turn_cost_ + 2,
                    kMinTurnCost, kTurnCost);
   }
+  // A failed node's clients need throughput, and short turns would cost the earlier clients most.
+  const auto is_congested = [now](const SchedulerList<RequestGate>& gates) {
+    return !gates.empty() && now >= gates.front().hold_time_ + kArrivalCongestionDelay;
+  };
+  if (is_congested(logon_gates_) || is_congested(reconnections_->gates_))
+    max_turn_cost_ = kTurnCost;
   ++turn_;
   turn_cost_ = 0;
   StartFrames(urgent_gates_, ScaleCost(kUrgentTurnCost), now);

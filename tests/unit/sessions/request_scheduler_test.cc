@@ -166,6 +166,11 @@ TEST_F(RequestSchedulerTest, TurnsShrinkWhileTheyTakeLong) {
   EXPECT_EQ(run_turn(5ms), RequestScheduler::kMinTurnCost);
   for (int index = 0; index < 30; ++index) run_turn(0ms);
   EXPECT_EQ(run_turn(0ms), RequestScheduler::kTurnCost);
+  // They shrink beside a logon, but not beside a congestion of logons.
+  for (int index = 0; index < 20; ++index) run_turn(5ms);
+  AddBacklog(nullptr, 100, 'l');
+  EXPECT_EQ(run_turn(5ms), RequestScheduler::kMinTurnCost);
+  EXPECT_EQ(run_turn(50ms), RequestScheduler::kTurnCost);
 }
 
 TEST_F(RequestSchedulerTest, UsersTakeTurnsWhateverTheirConnectionCounts) {

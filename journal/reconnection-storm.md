@@ -85,3 +85,41 @@ The failback also lists its sessions once, and its leases share round trips; nei
 
 On slow storage, with 4 nodes and 14,000 requests/s, the last client worked after 7.6 s instead of 14.8, and the survivors' p99 was 1.9 s instead of 2.6.
 In both, [the killed process took 2.1 s to exit](silent-node-at-peak.md). The other 5.4 s were not broken down.
+
+Turns that [shrink to 1 ms](hot-files.md) came later, and hurt `logon-storm --event crash` on 12 nodes at 30,000 requests/s:
+
+| Variant | The last client works after, s | Survivors' p99, s |
+|---|---|---|
+| 26ef9488; ffe0cf20 | 6.5; 5.0, 5.1 | 1.5; 0.8, 1.8 |
+| The changes above | 3.4, 4.3, 4.7 | 0.37, 0.70, 0.60 |
+| With short turns | 2.6-3.6 | 1.1-1.4 |
+| The fixed parts of a short turn are not rounded up. Our guess; not kept | 3.9, 2.6, 2.9 | 1.4, 1.2, 1.4 |
+| **Turns stay long once a logon or reconnection has waited for 50 ms** | 2.7, 2.9 | 0.49, 0.61 |
+
+Why short turns cost the earlier clients so much was not traced. That run's `--event logon` is unchanged, at 2.3 s against 2.4.
+
+## Where the time goes now
+
+Half of the firm: 12 nodes, 15,000 desktops and 60,000 requests/s on 18 cores of a busy host. The runs of 26ef9488 alternated with those of the
+second row. **The whole firm at 150,000 requests/s was not run.** Stolen time was not recorded.
+
+| | Reconnection: p50, s | The last, s | Survivors' p99, ms | Handles lost of about 3,500 |
+|---|---|---|---|---|
+| 26ef9488 | 3.3, 2.8, 3.4 | 6.5, 5.8, 6.5 | 153, 100, 155 | 206, 178, 231 |
+| Before the last change | 2.2, 2.0, 1.9 | 3.4, 3.2, 3.2 | 84, 154, 92 | 174, 131, 137 |
+| Final | 2.5, 2.3, 2.3 | 3.3, 3.1, 3.1 | 133, 87, 100 | Not recorded |
+
+The first final run had a p99 of 479 ms after the last reconnection, while the returned clients caught up. The losses were not counted by cause; other
+desktops keep opening the same files. This profile is of 8 nodes at 40,000 requests/s, before the last change:
+
+| Phase | Since the crash | What the nodes did |
+|---|--:|---|
+| The address has moved | 0.1 s | |
+| The restarted node has joined | 0.6 s | The takeover node computed 92-100% of the time, 68% for its own clients. The restarted one waited |
+| The connections have moved back | 0.9 s | The move took 0.17 s |
+| Half of the clients work | 1.8 s | The restarted node's record thread computed 98% of the time. Its I/O thread was a third busy |
+| 99%; the last | 2.2 s; 2.2 s | There is no tail: all clients advance together. The limit is 1 s |
+
+**What stands in the way** is one record thread: it does nearly all logons and restorations with cold caches, beside its part of the cluster's records.
+Each logon also asks all members to end the previous session. A node that does not come back leaves one survivor with 140% of its capacity, which only
+[several addresses per node](../docs/public-addresses.md) avoid.

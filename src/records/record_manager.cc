@@ -157,7 +157,10 @@ void RecordManager::ActivatePresence(Epoch epoch, const Presence& presence) {
   guards_.HandleProgress();
 }
 
-void RecordManager::HandleCommit() { bounds_.HandleCommit(); }
+void RecordManager::HandleCommit() {
+  bounds_.HandleCommit();
+  guards_.HandleCommit();
+}
 
 void RecordManager::SendMessage(NodeId recipient, wire::RecordMessage message) {
   message.set_generation(ToInteger(buckets_.GetGeneration()));

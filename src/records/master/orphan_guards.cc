@@ -304,7 +304,12 @@ void OrphanGuards::ExamineRecords() {
   }
 }
 
+void OrphanGuards::HandleCommit() {
+  if (!std::exchange(is_committed_, true) && handle_change_) handle_change_({});
+}
+
 void OrphanGuards::HandleChange(const BucketMap::Change& change) {
+  is_committed_ &= change.nodes.empty();
   if (!change.nodes.empty() || !change.dead_nodes.empty()) MoveGuards(change);
   validator_.HandleProgress();
   change_ = &change;

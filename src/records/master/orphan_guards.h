@@ -58,7 +58,10 @@ class OrphanGuards {
   // Returns the key's location master after the death of `node`, and after further ones.
   std::vector<NodeId> ListBackupNodes(const RecordKey& key, NodeId node,
                                       std::size_t max_count) const;
-  // `handler` runs whenever that may have changed, and before any operation that the deaths of
+  // Returns false from a move of buckets until every master has all markers.
+  bool IsCommitted() const { return is_committed_; }
+  bool IsPresent(NodeId node) const { return buckets_.IsPresent(node); }
+  // `handler` runs whenever those may have changed, and before any operation that the deaths of
   // `dead_nodes` have released.
   void SetChangeHandler(ChangeHandler handler) { handle_change_ = std::move(handler); }
   // `handler` runs for each guard or copy with a backup that another node has sent.
@@ -104,6 +107,7 @@ class OrphanGuards {
   void MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard guard);
   // Follows the report, and each takeover that is served.
   void HandleProgress();
+  void HandleCommit();
 
  private:
   struct Entry : OrphanGuard {
@@ -176,6 +180,7 @@ class OrphanGuards {
   ArrivalHandler handle_arrival_;
   const BucketMap::Change* change_ = nullptr;  // During `handle_change_`.
   std::map<RecordKey, Entries> files_;         // Of this node's buckets.
+  bool is_committed_ = true;
   GuardCopies copies_;
   // By expiry time. While their requester awaits its answer, its entries exclude each conflict.
   std::deque<std::pair<RecordKey, OrphanGuard>> restored_guards_;

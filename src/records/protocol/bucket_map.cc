@@ -51,7 +51,9 @@ BucketMap::Change BucketMap::ApplyView(const cluster_log::View& view, bool has_o
       presence.RaiseCounter(node, presence.GetCounter(node) + Presence::kCycleLength);
     if (view.HasMember(member) || std::ranges::count(view.evicted, member) != 0) continue;
     change.dead_nodes.push_back(node);
-    change.awaits_backups |= CanValidateGuards() && LacksBackupsOf(participant);
+    // An inactive node starts no guard from its own backups.
+    change.awaits_backups |=
+        CanValidateGuards() && (LacksBackupsOf(participant) || !IsActive(self_));
     presence.SetAbsent(node);
   }
   if (change.awaits_backups)

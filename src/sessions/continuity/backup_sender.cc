@@ -85,6 +85,7 @@ void BackupSender::AddCopies(DurableHandle& handle, std::span<const NodeId> node
 
 void BackupSender::RemoveCopies(DurableHandle& handle, std::size_t kept_count) {
   ++handle.backup_version;
+  handle.has_substitute_backups = false;
   for (; handle.backup_nodes.size() > kept_count; handle.backup_nodes.pop_back()) {
     const NodeId node = handle.backup_nodes.back();
     if (std::ranges::count(handle.anchors, node) == 0) AddChange(node, handle.id);
@@ -128,12 +129,39 @@ void BackupSender::EndReplay(DurableHandle& handle) {
   for (const NodeId node : handle.backup_nodes) AddChange(node, handle.id).set_ends_replay(true);
 }
 
+void BackupSender::CopyToNewMaster(DurableHandle& handle) {
+  if (handle.claim == nullptr || handle.backup_nodes.empty()) return;
+  const std::vector<NodeId> nodes = ListBackupNodes(handle, 1);
+  if (nodes.empty() || nodes.front() == handle.backup_nodes.front() ||
+      !files_.GetLockService().GetOrphanGuards().IsPresent(handle.backup_nodes.front()) ||
+      !CanStore(handle) || handle.IsExportOutdated(files_)) {
+    return;
+  }
+  std::erase(handle.backup_nodes, nodes.front());
+  AddCopies(handle, nodes);
+  std::ranges::rotate(handle.backup_nodes, std::prev(handle.backup_nodes.end()));
+  ++handle.backup_version;
+  handle.has_substitute_backups = true;
+  if (std::cmp_greater_equal(batches_[nodes.front()].backups().changes_size(),
+                             kReplicationBatchSize))
+    SendBatch(nodes.front());
+}
+
+void BackupSender::SendAllBatches() {
+  while (!batches_.empty()) SendBatch(batches_.begin()->first);
+}
+
 void BackupSender::Relocate(DurableHandle& handle) {
   if (handle.claim == nullptr) return;
   const std::vector<NodeId> nodes = ListBackupNodes(handle, kCopyCount);
   const auto [wrong_node, missing_node] = std::ranges::mismatch(handle.backup_nodes, nodes);
   const bool has_further_copies = !handle.anchors.empty();
-  if (handle.backup_nodes.empty() || wrong_node != handle.backup_nodes.end()) {
+  if (handle.has_substitute_backups && wrong_node != handle.backup_nodes.begin() &&
+      !files_.GetLockService().GetOrphanGuards().IsCommitted()) {
+    return;
+  }
+  if (handle.backup_nodes.empty() || wrong_node != handle.backup_nodes.end() ||
+      handle.has_substitute_backups) {
     Store(handle);
   } else if (missing_node == nodes.end()) {
     return;
@@ -358,11 +386,7 @@ Task<> BackupSender::SendFurtherCopies(std::vector<DurableHandlePointer> handles
 }
 
 BackupSender::Change& BackupSender::AddChange(NodeId node, HandleId id) {
-  if (!batch_timer_.IsPending()) {
-    batch_timer_.Start(kMaxBatchDelay, [this] {
-      while (!batches_.empty()) SendBatch(batches_.begin()->first);
-    });
-  }
+  if (!batch_timer_.IsPending()) batch_timer_.Start(kMaxBatchDelay, [this] { SendAllBatches(); });
   Change& change = *batches_[node].mutable_backups()->add_changes();
   change.set_id(ToInteger(id));
   return change;

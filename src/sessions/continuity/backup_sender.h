@@ -30,6 +30,10 @@ class BackupSender {
   void Store(DurableHandle& handle);
   // Does the same if the copies are not on the right nodes.
   void Relocate(DurableHandle& handle);
+  // Adds a copy for a node that has joined or returned. The other copies stay until the commit,
+  // because that node obtains the guard from their reports if this one dies before it is active.
+  void CopyToNewMaster(DurableHandle& handle);
+  void SendAllBatches();
   // Updates the backup of a handle whose create can no longer be replayed.
   void EndReplay(DurableHandle& handle);
   // Completes when no node has an older copy than the handle's present state.

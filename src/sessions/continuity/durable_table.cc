@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/progress.h"
 #include "effects/work_quota.h"
 #include "files/handles/handle.h"
 #include "files/handles/handle_transfer.h"
@@ -10,6 +11,7 @@
 #include "records/leases/lease_grants.h"
 #include "records/leases/lease_moves.h"
 #include "records/leases/lease_revocation.h"
+#include "records/master/orphan_guards.h"
 #include "sessions/continuity/durable_request.h"
 
 namespace godwit::sessions {
@@ -404,6 +406,14 @@ void DurableTable::HandleChange(std::span<const NodeId> dead_nodes) {
     DurableHandle& handle = *entry->second;
     std::erase_if(handle.outdated_nodes, is_dead);
     if (std::erase_if(handle.backup_nodes, is_dead) > 0) ++handle.backup_version;
+  }
+  // These copies precede this node's announcement, from which their masters rely on them.
+  if (!files_.GetLockService().GetOrphanGuards().IsCommitted()) {
+    for (const auto& [id, handle] : handles_) {
+      CountBulkStep();
+      backups_.CopyToNewMaster(*handle);
+    }
+    backups_.SendAllBatches();
   }
   tasks_.Spawn(
       VisitHandles([this](const DurableHandlePointer& handle) { backups_.Relocate(*handle); }));

@@ -949,6 +949,61 @@ TEST_P(BackupBypassTest, SoleSurvivorRestoresNoOutdatedBackup) {
 
 INSTANTIATE_TEST_SUITE_P(Ages, BackupBypassTest, testing::Values(100ms, 4s));
 
+// The owner's node crashes while the backups return to kSilentNode.
+class RelocationTest : public BackupBypassTest {
+ protected:
+  // That node hears nothing from `delayed_node` after its pause.
+  void CrashAfterReturn(NodeId delayed_node) {
+    cluster->daemons[kSilentNode]->GetProcess().Pause();
+    LockDocuments();
+    cluster->simulation.RunFor(500ms);
+    cluster->simulation.GetNetwork().HoldLink(delayed_node, NodeId{kSilentNode});
+    cluster->daemons[kSilentNode]->GetProcess().Resume();
+    cluster->simulation.RunFor(200ms);
+    cluster->Kill(1);
+    cluster->WaitForDeath(1);
+    cluster->simulation.RunFor(300ms);
+    cluster->simulation.GetNetwork().ReleaseLink(delayed_node, NodeId{kSilentNode});
+    owner = cluster->Connect(2);
+  }
+};
+
+TEST_P(RelocationTest, HandlesSurviveIfTheReturnedMasterLacksTheirBackups) {
+  CrashAfterReturn(NodeId{1});
+  EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+}
+
+TEST_P(RelocationTest, HandlesSurviveIfTheReturnedMasterIsNotActive) {
+  CrashAfterReturn(NodeId{3});
+  EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+}
+
+TEST_P(RelocationTest, HandlesSurviveACrashAtAnyTimeAfterAJoin) {
+  for (Duration delay{}; delay < 40ms; delay += 2ms) {
+    SCOPED_TRACE(delay.count());
+    owner = nullptr;
+    documents.clear();
+    SetUp();
+    LockDocuments();
+    cluster->simulation.RunFor(GetParam());
+    cluster->daemons[kSilentNode]->Kill();
+    const auto has_member = [this] {
+      return cluster->daemons[1]->GetNode().GetView().HasNode(NodeId{kSilentNode});
+    };
+    const Member previous = cluster->daemons[kSilentNode]->GetProcess().GetMember();
+    ASSERT_TRUE(cluster->simulation.RunUntil(
+        [&] {
+          return has_member() && !cluster->daemons[1]->GetNode().GetView().HasMember(previous);
+        },
+        30s));
+    cluster->simulation.RunFor(delay);
+    CrashOwnersNode();
+    EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Ages, RelocationTest, testing::Values(100ms, 4s));
+
 class UnansweredCloseTest : public RestorationTest {
  protected:
   void OpenDocuments(Duration idle_duration) {

@@ -1,0 +1,16 @@
+# A crash just after another node's join or return lost handles
+
+**Found by** an independent tester (a model) who checked histories against the promises. 0.4.0 had it too.
+
+**Symptom.** One crash lost a quarter of its node's durable and persistent handles, if it came within milliseconds of a join, or within 0.4 s after another node's links had recovered.
+
+**Cause.** The origin moved the backups to the new master, and removed the substitute's copies at once. That master could lack the new ones, or have them before it was active and could use them.
+
+**Fix.** The new master's copies precede the origin's announcement on their link, and the others stay until the epoch's commit. A master that is not active at a death rebuilds its buckets, and
+validates the guards that the substitutes report.
+
+**Cost.** A moved backup is sent twice, the first time without a pause. That is about one handle in N, for N nodes.
+
+**Limit.** A handle that is opened or changed before the commit has only the new master's backup. Most such requests wait for that master's activation anyway.
+
+**Test.** `RelocationTest`.

@@ -242,8 +242,11 @@ def test_the_benchmark_script_reports_costs(request, storage):
          "--nodes", "2", workload], text=True)
     fields = dict(field.split("=") for field in output.removeprefix(f"{workload}: ").split())
     assert {"open", "node_cpu_us_per_request", "stolen_percent"} <= set(fields)
-    assert ("storage_calls_per_request" in fields) == (storage == "slow")
-    assert ("open:" in fields.get("storage_calls_by_kind", "")) == (storage == "slow")
+    assert ("storage_calls_per_request" in fields) == ("storage_calls_by_kind" in fields)
+    # A CephFS client with capabilities may need no request of the metadata server.
+    if storage != "cephfs":
+        assert ("storage_calls_per_request" in fields) == (storage == "slow")
+        assert ("open:" in fields.get("storage_calls_by_kind", "")) == (storage == "slow")
 
 
 @needs_release_build

@@ -31,6 +31,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Rebuilding less in a recovery](retained-keys.md)
 - [Records that claims imply](implied-records.md)
 - [What the survivors notice of a failure](failover-latency.md)
+- [A silent node at peak](silent-node-at-peak.md)
 - [Waiters that arrive at the end of a recovery](late-waiters.md)
 - [The cost and order of a lock queue](lock-queue.md)
 - [Delegations](delegations.md)
@@ -61,6 +62,9 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The storage thread pool](storage-thread-pool.md)
 - [The storage calls of changes](storage-calls-of-changes.md)
 - [The headline's storage calls, by cause](headline-storage-calls.md)
+- [A hot file on slow storage](hot-files.md)
+- [Overlapping the calls of a save](overlapped-calls.md)
+- [The requests of CephFS's metadata server](cephfs-metadata-requests.md)
 - [Tying a share to its volume](share-volumes.md)
 - [Stored formats](stored-formats.md)
 - [One version for the whole cluster](cluster-version.md)
@@ -88,6 +92,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Directory leases](directory-leases.md)
 - [Durable handles](durable-handles.md)
 - [A disconnected handle stays in its record](disconnected-handles.md)
+- [The way back of a crashed node's clients](reconnection-storm.md)
 - [Validating a guard](guard-validation.md)
 - [Linux's lost handles](linux-lost-handles.md)
 - [Defects of Linux's client that a server can avoid](linux-client-defects.md)
@@ -128,6 +133,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Figures of 0.2.0 and 0.3.0](figures-of-0.2-and-0.3.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Processor time per request](processor-time.md)
+- [Cache and TLB misses of the record thread](cache-misses.md)
 - [Peer messages per request](peer-messages.md)
 - [The record thread and its wake-ups](wake-ups.md)
 - [TLS records](tls-records.md)

@@ -85,6 +85,9 @@ One run of ae45e0b8, of the same size and on the same cores, with 0.2% stolen ti
 | Before | 3.9 | 26 |
 | Until the last reconnection | 33 | 2,761 |
 
+The full suite ran once, at 8449c5de, on those 18 cores. It overloads them: the p99 was 55 ms before the pause, and a storage call took 1.4 ms. The survivors' p99 was 3.4 s, and the
+silent node's clients worked again after 14 to 16 s. That is not comparable with the 4.9 and 9.3 s of 0.4.0 on 32 quiet cores, and no runs alternated with that release.
+
 A temporary build logged why each operation waited, in a run with 726 waiting desktops:
 
 | The request | Waits for the silent node's | Count | A promise demands it |

@@ -102,6 +102,32 @@ The scheduling was compared on a quiet host with 32 cores and 6 nodes, in three 
 
 So it helps only under overload. The two parts were not measured apart. On tmpfs, with 8 nodes on a shared host, an overloaded office served 89,000 and 103,000 requests/s before and 96,000 and 103,000 after.
 
+## Where the time goes now
+
+`scripts/benchmark.py --suite hot-file` on a quiet host with 32 cores, alternating, three runs each, in order. No run had an error or a violation.
+
+| Grant p99, in ms | 26ef9488 | 5b388b5e |
+|---|---|---|
+| `alone` | 17, 18, 16 | 1.9, 2.1, 1.8 |
+| `databases` | 34, 112, 17 | 1.8, 2.4, 1.8 |
+| `office` | 13,158, 14,958, 2,038 | 23, 14, 100 |
+| The office's own open p99 | 20, 44, 6.7 | 28, 14, 26 |
+| Percent stolen in `office` | 0.2, 6.5, 0 | 0.4, 0.5, 0.4 |
+
+The office's own opens are no faster, and may be slower: its nodes now serve all updates, and these runs cannot separate that from the stolen time.
+
+| p50/p99 in ms | Limit | `alone` | `office` |
+|---|--:|--:|--:|
+| Grant, with the queue | 0.1/1.5 | 0.42/1.9 | 1.8/23 |
+| Hold time | 1.4 | 1.72/2.3 | 2.9/19 |
+| Read | 0.65 | 0.72/1.0 | 1.05/5.9 |
+| Write | 0.65 | 0.76/1.1 | 1.08/5.2 |
+| Unlock | 0.1 | 0.22/0.49 | 0.69/5.0 |
+| A bare storage call | | 0.57/0.69 | 0.60/1.4 |
+
+The four middle rows are from the median run of the previous comparison. Alone, 1.13 ms of a hold are the two storage calls, and the rest four messages' round trips, so it takes 1.2 times the limit. The slowest 1% of the grants
+have waited for one holder. In the office an unlock, which makes no storage call, has the same tail as a read, so that tail is the nodes' queue and not the storage. `--breakdown` was not repeated on the quiet host.
+
 ## Other shapes
 
 3 nodes on a shared host, 1% of the updates on one record, one run each; grant p50/p99 in ms.

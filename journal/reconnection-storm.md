@@ -98,6 +98,10 @@ Turns that [shrink to 1 ms](hot-files.md) came later, and hurt `logon-storm --ev
 
 Why short turns cost the earlier clients so much was not traced. That run's `--event logon` is unchanged, at 2.3 s against 2.4.
 
+**A fixed part for reconnections was withdrawn.** An independent review (by a model) found that it weakened a promise: an overloaded node started 4 per turn, whereas the manual
+puts them first. They again start at once, within their user's quota, and held ones get 16 per turn as in 0.4.0. The limit of 256 in progress and the deferral stay.
+All figures of this entry precede that change.
+
 ## Where the time goes now
 
 Half of the firm: 12 nodes, 15,000 desktops and 60,000 requests/s on 18 cores of a busy host. The runs of 26ef9488 alternated with those of the

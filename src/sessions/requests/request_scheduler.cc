@@ -24,7 +24,6 @@ Duration GetServiceTime(RequestLoad load, const UserLimit& limit) {
 }
 
 std::size_t GetCost(RequestLoad load) {
-  if (load.is_reconnection) return RequestScheduler::kReconnectionCost;
   return (load.has_listing ? RequestScheduler::kListingCost : 1) +
          load.transfer_byte_count / RequestScheduler::kBytesPerCost;
 }
@@ -155,10 +154,8 @@ Task<> RequestScheduler::AwaitLogonTurn() {
 bool RequestScheduler::CanStart(const RequestGate& gate, UserQueue* user, RequestLoad load,
                                 Time now) {
   if (user == nullptr) return turn_cost_ < max_turn_cost_;
-  if (load.is_reconnection) {
-    return turn_cost_ < max_turn_cost_ && reconnections_->gates_.empty() &&
-           HasFreeReconnectionSlot(now);
-  }
+  if (load.is_reconnection && (!reconnections_->gates_.empty() || !HasFreeReconnectionSlot(now)))
+    return false;
   if (load.is_urgent) return HasTurnQuota(*user, kUrgentTurnCost, now);
   if (gate.has_priority_) {
     return GetRateDelay(*user, now) <= 0s && HasTurnQuota(*user, kUrgentTurnCost, now) &&
@@ -170,7 +167,7 @@ bool RequestScheduler::CanStart(const RequestGate& gate, UserQueue* user, Reques
 
 bool RequestScheduler::HasArrivals() const {
   return !logon_gates_.empty() || !reconnections_->gates_.empty() ||
-         reconnections_->slot_count_ >= ScaleCost(kMinReconnectionTurnCost);
+         reconnections_->slot_count_ >= ScaleCost(kDeferringReconnectionCount);
 }
 
 bool RequestScheduler::MustDefer(const RequestGate& gate, const UserQueue* user, RequestLoad load,
@@ -290,7 +287,7 @@ void RequestScheduler::RunTurn() {
   ++turn_;
   turn_cost_ = 0;
   StartFrames(urgent_gates_, ScaleCost(kUrgentTurnCost), now);
-  StartReconnections(turn_cost_ + ScaleCost(kMinReconnectionTurnCost), now);
+  StartReconnections(turn_cost_ + ScaleCost(kUrgentTurnCost), now);
   StartFrames(logon_gates_, turn_cost_ + ScaleCost(kMinLogonTurnCost), now);
   ReleaseDeferredFrames(ScaleCost(kMinDeferredTurnCost), now);
   StartUserFrames(now);

@@ -158,9 +158,9 @@ class UserQueue : public SchedulerHook {
 //
 // A *turn* starts a bounded amount of work, and ends with an iteration of the event loop, in which
 // the peers and the requests in progress are served. Frames beyond that bound wait: the urgent ones
-// pass, the users take turns, and reconnections and logons get a fixed part and the rest. While
+// and reconnections pass, the users take turns, and logons get a fixed part and the rest. While
 // other users are active, one user also has a small part of each turn, and few requests in
-// progress. The reconnections of all users are limited likewise, because a failed node's clients
+// progress. The reconnections in progress are limited too, because a failed node's clients
 // arrive together. While those or logons wait, the other frames of new connections are *deferred*:
 // they must delay neither the rest of the arrivals nor the node's earlier clients. Without a
 // backlog, every frame starts at once.
@@ -168,9 +168,8 @@ class RequestScheduler {
  public:
   using LimitFinder = Function<UserLimit(const identity::User& user)>;
 
-  // A frame costs 1, or one of these two, and 1 more for each kBytesPerCost that it transfers.
+  // A frame costs 1, or kListingCost, and 1 more for each kBytesPerCost that it transfers.
   static constexpr std::size_t kListingCost = 4;
-  static constexpr std::size_t kReconnectionCost = 2;
   static constexpr std::size_t kBytesPerCost = std::size_t{64} << 10;
   static constexpr std::size_t kTurnCost = 64;
   // During a backlog, turns shrink until one takes this long. A request in progress needs several,
@@ -179,7 +178,6 @@ class RequestScheduler {
   static constexpr std::size_t kMinTurnCost = 8;
   static constexpr std::uint8_t kPriorityFramesPerLock = 12;
   static constexpr std::size_t kMinLogonTurnCost = 8;
-  static constexpr std::size_t kMinReconnectionTurnCost = 8;
   static constexpr std::size_t kMinDeferredTurnCost = 4;
   static constexpr std::size_t kUserTurnCost = 4;
   static constexpr std::size_t kUrgentTurnCost = 16;
@@ -192,6 +190,8 @@ class RequestScheduler {
   // The same two for the reconnections, each of which takes several round trips.
   static constexpr std::size_t kReconnectionSlotCount = 256;
   static constexpr Duration kReconnectionStallTimeout = 200ms;
+  // This many reconnections in progress defer other frames. It shrinks with the turn.
+  static constexpr std::size_t kDeferringReconnectionCount = 8;
   static constexpr Duration kNewConnectionDuration = 5s;
   // A user is active for this long after a frame that is not urgent.
   static constexpr Duration kActivityDuration = 1s;

@@ -189,13 +189,20 @@ TEST_F(RequestSchedulerTest, LogonsGetAFixedPartOfAFullTurnAndAllOfAnEmptyOne) {
   EXPECT_EQ(start_order, full_turn + full_turn + std::string(64, 'l'));
 }
 
-TEST_F(RequestSchedulerTest, ReconnectionsGetTheFirstPartOfAFullTurnAndAllOfAnEmptyOne) {
-  AddBacklog(alice, 112, 'a');
+TEST_F(RequestSchedulerTest, ReconnectionsOfManyUsersPassTheBacklog) {
+  AddBacklog(alice, 1000, 'a');
   for (int index = 0; index < 40; ++index)
     Connect(AddUser(std::to_string(index)), 'r').SendFrames(1, kReconnection);
+  EXPECT_EQ(start_order, std::string(40, 'r'));
+}
+
+TEST_F(RequestSchedulerTest, HeldReconnectionsGetTheFirstPartOfAFullTurnAndAllOfAnEmptyOne) {
+  AddBacklog(alice, 96, 'a');
+  for (int index = 0; index < 112; ++index) Connect(bob, 'r').SendFrames(1, kReconnection);
+  EXPECT_EQ(std::exchange(start_order, ""), std::string(16, 'r'));
   simulation.RunFor(1s);
-  const std::string full_turn = std::string(4, 'r') + std::string(56, 'a');
-  EXPECT_EQ(start_order, full_turn + full_turn + std::string(32, 'r'));
+  const std::string full_turn = std::string(16, 'r') + std::string(48, 'a');
+  EXPECT_EQ(start_order, full_turn + full_turn + std::string(64, 'r'));
 }
 
 TEST_F(RequestSchedulerTest, NewConnectionsFollowTheLogonsAndTheEarlierClients) {
@@ -221,9 +228,11 @@ TEST_F(RequestSchedulerTest, AwaitedBreakEndsTheDeferralOfItsConnection) {
 
 TEST_F(RequestSchedulerTest, AwaitedBreakLetsAReconnectionPassTheOthers) {
   AddBacklog(alice, 1, 'a');
-  for (int index = 0; index < 100; ++index) Connect(alice, 'r').SendFrames(1, kReconnection);
-  Connection& lease_holder = Connect(bob, 'b');
+  for (int index = 0; index < 100; ++index) Connect(bob, 'r').SendFrames(1, kReconnection);
+  start_order.clear();
+  Connection& lease_holder = Connect(alice, 'b');
   lease_holder.SendFrames(1, kReconnection);
+  ASSERT_TRUE(lease_holder.gate.IsHolding());
   lease_holder.gate.ExemptHeldFrame();
   simulation.RunFor(1s);
   EXPECT_THAT(start_order, testing::StartsWith("b"));

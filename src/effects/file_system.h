@@ -31,6 +31,9 @@ enum class FileType : std::uint8_t { kRegular, kDirectory, kSymbolicLink, kOther
 struct FileMetadata {
   FileType type = FileType::kRegular;
   bool is_mount_point = false;
+  // This host serves the extended attributes from a cache until it has read the metadata again, as
+  // on NFS. Only a result of Coherence::kSkipped states that.
+  bool has_cached_attributes = false;
   std::uint64_t device = 0;  // Comparable on one host only.
   std::uint64_t inode = 0;
   std::uint64_t size = 0;

@@ -51,7 +51,11 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::Fetch(FileSystem& file_syst
                                                            ReadOrder order) {
   const auto earlier = file_system.GetMetadata(file, Coherence::kSkipped);
   if (!earlier) return Fail(earlier.error());
-  if (!IsDirectory(*earlier) && earlier->type != FileType::kRegular) return List(file_system, file);
+  // A cache would answer the other calls before that of the metadata has invalidated it.
+  if (earlier->has_cached_attributes ||
+      (!IsDirectory(*earlier) && earlier->type != FileType::kRegular)) {
+    return List(file_system, file);
+  }
 
   ExtendedAttributes attributes(file_system, file, "", {});
   for (const char* key : expected_keys) attributes.values_.push_back({key});
@@ -90,6 +94,8 @@ SystemResult<ExtendedAttributes> ExtendedAttributes::Prefetch(FileSystem& file_s
   if (!attributes) return attributes;
   std::vector<Value>& values = attributes->values_;
   const std::size_t read_count = values.size();
+  // Fetch has read all expected values, or none.
+  if (values.empty()) expected_keys = 0;
   for (const char* key : ListKeys(attributes->GetKeySet() & ~expected_keys))
     values.push_back({key});
   file_system.RunConcurrently(values.size() - read_count, [&](FileSystem& own, std::size_t index) {

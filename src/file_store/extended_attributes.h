@@ -50,6 +50,7 @@ class ExtendedAttributes {
 
   // The same, but it reads the metadata, the keys and the values of `expected_keys` at once. If
   // `order` needs that, it reads the last two again after a change that this host has not seen.
+  // Where the host caches attributes, it is List.
   static SystemResult<ExtendedAttributes> Fetch(FileSystem& file_system, Descriptor file,
                                                 const ExpectedKeys& expected_keys,
                                                 ReadOrder order = ReadOrder::kAny);

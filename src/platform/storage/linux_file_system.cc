@@ -674,7 +674,9 @@ class LinuxFileSystem final : public FileSystem {
       struct statx status{};
       if (statx(ToInteger(directory), name, flags | AT_STATX_DONT_SYNC, kMask, &status) != 0)
         return FailWithErrno();
-      return ToFileMetadata(status);
+      FileMetadata metadata = ToFileMetadata(status);
+      metadata.has_cached_attributes = IsNfs(GetMount(status).type);
+      return metadata;
     }
     // The mount is known only afterwards, so the call assumes that of the previous one.
     while (true) {

@@ -20,6 +20,8 @@ constexpr int kBurstCallsPerThread = 8;
 // No call of a phase starts later, so that a lease renewal waits only briefly behind the burst.
 constexpr Duration kMaxSerialDuration = 500ms;
 constexpr Duration kMaxBurstDuration = 50ms;
+// The longest wait for a thread of the server that a burst may cause, unless one call takes longer.
+constexpr Duration kMaxQueueTime = 100ms;
 // The nodes of one mount start, and become busy, at the same time.
 constexpr int kMaxBurstDelayMs = 300;
 
@@ -36,6 +38,29 @@ bool TimeCalls(const Function<bool() const>& call, int max_count, Duration max_d
     intervals.push_back({start_time, has_succeeded ? ReadBootClock() : start_time});
     if (GetDuration(intervals.back()) < kMinUsefulCallDuration) return false;
   }
+  return true;
+}
+
+// Appends the calls of `caller_count` threads. Returns false at the system's thread limit.
+bool RunBurst(const Function<bool() const>& call, std::size_t caller_count,
+              std::vector<CallInterval>& calls) {
+  std::vector<std::vector<CallInterval>> thread_calls(caller_count);
+  std::shared_mutex start_gate;
+  try {
+    std::vector<std::jthread> threads;
+    threads.reserve(thread_calls.size());
+    const std::lock_guard gate_lock(start_gate);
+    for (std::vector<CallInterval>& intervals : thread_calls) {
+      threads.emplace_back([&] {
+        const std::shared_lock lock(start_gate);
+        TimeCalls(call, kBurstCallsPerThread, kMaxBurstDuration, intervals);
+      });
+    }
+  } catch (const std::system_error&) {
+    return false;
+  }
+  for (const auto& intervals : thread_calls)
+    calls.insert(calls.end(), intervals.begin(), intervals.end());
   return true;
 }
 
@@ -65,24 +90,18 @@ std::optional<std::size_t> MeasureMinThreadCount(const Function<bool() const>& c
   if (!TimeCalls(call, kSerialCallCount, kMaxSerialDuration, calls)) return std::nullopt;
 
   std::this_thread::sleep_for(ReadBootClock().time_since_epoch() / 1us % kMaxBurstDelayMs * 1ms);
-  std::vector<std::vector<CallInterval>> thread_calls(kMaxServerThreadCount);
-  std::shared_mutex start_gate;
-  try {
-    std::vector<std::jthread> threads;
-    threads.reserve(thread_calls.size());
-    const std::lock_guard gate_lock(start_gate);
-    for (std::vector<CallInterval>& intervals : thread_calls) {
-      threads.emplace_back([&] {
-        const std::shared_lock lock(start_gate);
-        TimeCalls(call, kBurstCallsPerThread, kMaxBurstDuration, intervals);
-      });
-    }
-  } catch (const std::system_error&) {
-    return 0;  // The system's thread limit is reached.
+  const Duration call_duration = GetDuration(std::ranges::min(calls, {}, GetDuration));
+  const std::size_t callers_per_thread =
+      1 + std::max<std::size_t>(kMaxQueueTime / call_duration, 1);
+  std::size_t thread_count = 0;
+  for (std::size_t caller_count = 0;;) {
+    // ComputeMinThreadCount rounds down.
+    const std::size_t next_count =
+        std::min((thread_count + 1) * callers_per_thread, kMaxServerThreadCount);
+    if (next_count <= caller_count || !RunBurst(call, next_count, calls)) return thread_count;
+    caller_count = next_count;
+    thread_count = ComputeMinThreadCount(calls);
   }
-  for (const auto& intervals : thread_calls)
-    calls.insert(calls.end(), intervals.begin(), intervals.end());
-  return ComputeMinThreadCount(std::move(calls));
 }
 
 }  // namespace godwit::platform

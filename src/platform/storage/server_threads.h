@@ -13,7 +13,7 @@
 
 namespace godwit::platform {
 
-// The threads of a burst, and so the largest result.
+// The threads of the largest burst, and so the largest result.
 inline constexpr std::size_t kMaxServerThreadCount = 128;
 
 struct CallInterval {
@@ -24,7 +24,9 @@ struct CallInterval {
 // Returns the fewest threads with which a server can have completed `calls`.
 std::size_t ComputeMinThreadCount(std::vector<CallInterval> calls);
 
-// Makes a burst of calls of `call`, which is thread-safe, and returns false after a failure.
+// Makes bursts of calls of `call`, which is thread-safe, and returns false after a failure. A lease
+// renewal can queue behind a burst, so slow calls get only a small multiple of the threads that the
+// previous burst has shown.
 // Returns nullopt, without a burst, if the calls are too fast to show anything.
 std::optional<std::size_t> MeasureMinThreadCount(const Function<bool() const>& call);
 

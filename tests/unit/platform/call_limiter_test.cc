@@ -1,7 +1,9 @@
 #include "platform/storage/call_limiter.h"
 
+#include <algorithm>
 #include <atomic>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include <gtest/gtest.h>
@@ -187,6 +189,26 @@ TEST(ServerThreadsTest, OneFastCallShowsThatTheOthersHaveOnlyWaited) {
   std::vector<CallInterval> calls = SimulateBurst(256, 5ms, 30us);
   calls.push_back({Time(), Time(40us)});
   EXPECT_EQ(ComputeMinThreadCount(calls), 0);
+}
+
+TEST(ServerThreadsTest, SlowServerWithFewThreadsGetsNoLongQueue) {
+  ThreadSemaphore server_threads(4);
+  std::mutex mutex;
+  int call_count = 0;
+  int peak_call_count = 0;
+  const auto add_calls = [&](int count) {
+    const std::lock_guard lock(mutex);
+    peak_call_count = std::max(peak_call_count, call_count += count);
+  };
+  const auto run_call = [&] {
+    add_calls(1);
+    server_threads.RunWithPermit([] { std::this_thread::sleep_for(100ms); });
+    add_calls(-1);
+    return true;
+  };
+  EXPECT_NE(MeasureMinThreadCount(run_call), std::nullopt);
+  // It is 10, unless the host delays every call by a multiple of its duration.
+  EXPECT_LE(peak_call_count, 40);
 }
 
 TEST(ServerThreadsTest, FailedCallStartsNoBurst) {

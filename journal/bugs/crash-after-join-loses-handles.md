@@ -11,6 +11,7 @@ validates the guards that the substitutes report.
 
 **Cost.** A moved backup is sent twice, the first time without a pause. That is about one handle in N, for N nodes.
 
-**Limit.** A handle that is opened or changed before the commit has only the new master's backup. Most such requests wait for that master's activation anyway.
+**Limit.** A handle that is opened or changed before the commit has only the new master's backup. That remains [open](durable-handle-lost-in-crash.md): of handles that changed a lock six times a second, one in six was lost
+in a crash 0.2 s after a link's recovery.
 
 **Test.** `RelocationTest`.

@@ -952,14 +952,22 @@ INSTANTIATE_TEST_SUITE_P(Ages, BackupBypassTest, testing::Values(100ms, 4s));
 // The owner's node crashes while the backups return to kSilentNode.
 class RelocationTest : public BackupBypassTest {
  protected:
-  // That node hears nothing from `delayed_node` after its pause.
   void CrashAfterReturn(NodeId delayed_node) {
+    StartReturn(delayed_node);
+    CrashDuringReturn(delayed_node);
+  }
+
+  // kSilentNode hears nothing from `delayed_node` after its pause.
+  void StartReturn(NodeId delayed_node) {
     cluster->daemons[kSilentNode]->GetProcess().Pause();
     LockDocuments();
     cluster->simulation.RunFor(500ms);
     cluster->simulation.GetNetwork().HoldLink(delayed_node, NodeId{kSilentNode});
     cluster->daemons[kSilentNode]->GetProcess().Resume();
     cluster->simulation.RunFor(200ms);
+  }
+
+  void CrashDuringReturn(NodeId delayed_node) {
     cluster->Kill(1);
     cluster->WaitForDeath(1);
     cluster->simulation.RunFor(300ms);
@@ -976,6 +984,25 @@ TEST_P(RelocationTest, HandlesSurviveIfTheReturnedMasterLacksTheirBackups) {
 TEST_P(RelocationTest, HandlesSurviveIfTheReturnedMasterIsNotActive) {
   CrashAfterReturn(NodeId{3});
   EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
+}
+
+// An expected failure; see journal/bugs/durable-handle-lost-in-crash.md.
+TEST_P(RelocationTest, HandlesSurviveAChangeAndACrashDuringAReturn) {
+  StartReturn(NodeId{3});
+  const sessions::SessionPointer session = owner;
+  const LockElement element{{0, 1}, kUnlock};
+  std::deque<Future<Result<Version>>> unlocks;
+  for (const Document& document : documents) {
+    unlocks.emplace_back(
+        session->GetLocks().ChangeLocks(document.request.handle_id, {&element, 1}, {}, {}));
+  }
+  cluster->simulation.RunFor(20ms);
+  CrashDuringReturn(NodeId{3});
+  const auto lost_count = std::ranges::count_if(documents, [this](const Document& document) {
+    return Reconnect(document) != Status::kSuccess;
+  });
+  RecordProperty("lost_count", static_cast<int>(lost_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 TEST_P(RelocationTest, HandlesSurviveACrashAtAnyTimeAfterAJoin) {

@@ -68,6 +68,9 @@ cannot judge a variant that changes how many requests are in progress, such as t
 | A file's counts cover each lease with caching, so a break misses none; and it examines no older one | `LeaseTest.BreakFindsEachLeaseAmongThoseWithoutCaching`, `BreakExaminesNoLeaseThatEarlierBreaksHaveEnded` |
 | An entry's pointer is not followed after its table has discarded all values | `CacheTest.DiscardsTheValuesOfAFullDirectoryAndKeepsItsNames` |
 
+**Huge pages cost memory**, as an independent tester (a model) measured in one run each. An idle node has 15 MiB of anonymous memory instead of 8. After a peak of 60,000 handles, of which one in 500 stayed open,
+it fell from 63 to 52 MiB, and was back at 62 within 80 s, with more huge pages than at the peak; ffe0cf20 fell from 60 to 47. The likely cause is that `khugepaged` refills the released parts.
+
 ## What gained nothing
 
 | Option | Result, against 1.011 ± 0.010 without it |

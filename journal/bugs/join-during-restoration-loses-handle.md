@@ -16,3 +16,8 @@ the open, and reports it if the bucket moves. Until the requester has the answer
 the repetition still ends even a persistent handle. A master that fails reports nothing. It needs cluster version 5. The Spin models lack these rules.
 
 **Test.** `RestorationTest.HandlesAreRestoredWhileTheirNodeRejoins`, which counts the repetitions of both steps.
+
+**Open.** An independent tester (a model) reproduced the first limit: a waiter got 16 of 6,000 persistent locks whose restorations ran beside a join. No lock had two holders.
+With an enforced guard it got none, but that guard would refuse requests for up to 5 s after its handle's close.
+
+**Expected failure.** `RestorationTest.PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins`.

@@ -13,4 +13,6 @@
 
 **Cost.** A degraded node's remaining clients pay a round trip for operations on their private files, until they get a delegation or are drained.
 
-**Limit.** In a cluster of three or four nodes, a lock still awaits its backups until the eviction. The journal entry above shows why it must.
+**Open.** In a cluster of three or four nodes, a lock still awaits its backups until the eviction. The chosen design cannot avoid that, but the journal entry above lists one that could.
+
+**Expected failure.** `test_durable_lock_does_not_wait_for_a_backup_among_three_nodes`.

@@ -67,7 +67,7 @@ bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard, const Backu
   }
   Entry entry{std::move(guard)};
   for (const NodeId node : links.holders) AddHolder(entry, node);
-  if (!can_start) environment_.counters.Increment("durable.lost.unguarded");
+  if (!can_start) CountLoss(entry, "durable.lost.unguarded");
   can_start ? InsertGuard(key, std::move(entry)) : WithdrawCopies(key, entry);
   return can_start;
 }
@@ -217,7 +217,7 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
     return MakeResult(Status::kFileClosed);
   }
   if (ConflictsWithEnforcedGuard(*entries, entries->at(adopt.orphan_id()))) {
-    environment_.counters.Increment("durable.lost.conflict");
+    CountLoss(entries->at(adopt.orphan_id()), "durable.lost.conflict");
     RemoveGuard(key, adopt.orphan_id());
     return MakeResult(Status::kFileClosed);
   }
@@ -370,7 +370,7 @@ bool OrphanGuards::UpdateEntry(const RecordKey& key, Entry& entry,
   // A provisional guard is valid only if one of its reporters has not been absent.
   const bool is_unfounded = entry.is_provisional && entry.copied_nodes.empty();
   if (!is_unfounded && validator_.ValidateGuard(key, entry)) return true;
-  environment_.counters.Increment("durable.lost.unguarded");
+  CountLoss(entry, "durable.lost.unguarded");
   EndGuard(key, entry);
   return false;
 }
@@ -469,6 +469,10 @@ void OrphanGuards::EndGuard(const RecordKey& key, Entry& entry) {
   EndEnforcement(key, entry);
   // The record of a bucket that has just moved is examined before it is discarded.
   if (buckets_.GetMaster(key) == environment_.self.id) WithdrawCopies(key, entry);
+}
+
+void OrphanGuards::CountLoss(const OrphanGuard& guard, std::string_view counter) {
+  if (guard.restored_open_id == locking::EntryId{}) environment_.counters.Increment(counter);
 }
 
 void OrphanGuards::AddHolder(Entry& entry, NodeId node) const {
@@ -588,7 +592,7 @@ void OrphanGuards::AdmitSuccessors(const RecordKey& key, Record& record,
       }
     }
     for (const std::uint64_t id : outdated_ids) {
-      environment_.counters.Increment("durable.lost.conflict");
+      CountLoss(*FindEntry(key, id), "durable.lost.conflict");
       RemoveGuard(key, id);
     }
     withdrawals_.RemoveBarriers(key, record, scope);
@@ -619,7 +623,7 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
   const bool may_affect_all = NeedsUnlink(record) || entries.summary.MayConflict(record);
   for (Entry* entry : may_affect_all ? ListGuards(entries) : ListGuardsWithLocks(entries)) {
     if (!ApplyConflicts(record, *entry)) continue;
-    environment_.counters.Increment("durable.lost.conflict");
+    CountLoss(*entry, "durable.lost.conflict");
     EndGuard(key, *entry);
     entries.erase(std::uint64_t{entry->id});
   }
@@ -631,7 +635,7 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
 void OrphanGuards::ExamineGuard(const RecordKey& key, std::uint64_t id) {
   Record* const record = data_master_.GetStore().Find(key);
   if (record == nullptr || !ApplyConflicts(*record, files_.at(key).at(id))) return;
-  environment_.counters.Increment("durable.lost.conflict");
+  CountLoss(files_.at(key).at(id), "durable.lost.conflict");
   RemoveGuard(key, id);
 }
 
@@ -690,7 +694,7 @@ void OrphanGuards::ExpireGuards() {
       Entry& entry = next->second;
       CountBulkStep();
       if (now >= entry.expiry_time) {
-        environment_.counters.Increment("durable.lost.timeout");
+        CountLoss(entry, "durable.lost.timeout");
         EndGuard(key, entry);
         next = entries.erase(next);
         continue;

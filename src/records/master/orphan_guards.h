@@ -129,6 +129,8 @@ class OrphanGuards {
   void InsertGuard(const RecordKey& key, Entry entry);
   // Precedes the erasure of `entry`.
   void EndGuard(const RecordKey& key, Entry& entry);
+  // Ignores a guard that only awaits the repetition of its restoration.
+  void CountLoss(const OrphanGuard& guard, std::string_view counter);
   void MoveGuards(const BucketMap::Change& change);
   // Returns false if the guard has ended or become a copy.
   bool UpdateEntry(const RecordKey& key, Entry& entry, std::span<const NodeId> absent_nodes);

@@ -846,7 +846,77 @@ TEST_F(RestorationTest, HandlesAreRestoredWhileTheirNodeRejoins) {
   EXPECT_GT(repetition_count, 0);
 }
 
-// The owner closes handles that deny writing, but its node crashes before it has the answers.
+// The join moves the guards that remain for a repetition, and each of those then ends.
+TEST_F(RestorationTest, RestoredHandleIsNotCountedAsLostAfterAJoin) {
+  StartCluster(CreateCrashScenario());
+  for (int index = 0; index < kDocumentCount; ++index) {
+    documents.push_back(
+        OpenDocument(index, {false, Caching::kAll},
+                     index % 2 == 0 ? locking::Access::kAll : locking::Access::kRead));
+  }
+  cluster->simulation.RunFor(100ms);
+  cluster->daemons[1]->Kill();
+  cluster->WaitForDeath(1);
+  owner = cluster->Connect(2);
+  std::deque<Future<Result<sessions::OpenedFile>>> files;
+  for (const Document& document : documents) {
+    files.emplace_back(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+  }
+  ASSERT_TRUE(cluster->simulation.RunUntil([this] { return cluster->HasAdmitted(1); }, 5s));
+  cluster->simulation.RunFor(10s);
+  for (auto& file : files) EXPECT_TRUE(file.GetResult());
+  EXPECT_EQ(cluster->GetCount("durable.lost.timeout"), 0);
+  EXPECT_EQ(cluster->GetCount("durable.lost.conflict"), 0);
+}
+
+// An expected failure; see journal/bugs/join-during-restoration-loses-handle.md.
+TEST_F(RestorationTest, PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins) {
+  const LockElement waiting_lock{{0, 1}, LockElement::kExclusive};
+  sessions::SessionPointer standby;
+  std::deque<Future<Result<Version>>> waiters;
+  const auto crash_node = [&] {
+    waiters.clear();
+    owner = standby = nullptr;
+    documents.clear();
+    StartCluster(CreateCrashScenario());
+    standby = cluster->Connect(3);
+    for (int index = 0; index < 250; ++index) {
+      const Document& document =
+          documents.emplace_back(OpenDocument(index, {.is_persistent = true}));
+      ASSERT_EQ(cluster->ChangeLock(*owner, document.request.handle_id, kImmediateLock),
+                Status::kSuccess);
+      waiters.emplace_back(standby->GetLocks().ChangeLocks(
+          OpenPlainHandle(*standby, document.path), {&waiting_lock, 1},
+          sessions::WaitOptions{.request_id = static_cast<sessions::RequestId>(index + 1),
+                                .on_queued = [] {}}));
+    }
+    cluster->simulation.RunFor(100ms);
+    cluster->daemons[1]->Kill();
+  };
+  crash_node();
+  ASSERT_TRUE(cluster->simulation.RunUntil([this] { return cluster->HasAdmitted(1); }, 30s));
+  const Duration join_time = cluster->simulation.GetTime();
+  std::ptrdiff_t granted_count = 0;
+  for (int run = 0; run < 24; ++run) {
+    crash_node();  // It has the same schedule until its reconnections.
+    owner = cluster->Connect(run % 2 * 2);
+    cluster->simulation.RunFor(join_time - 30ms - run * 1ms - cluster->simulation.GetTime());
+    std::deque<Future<Result<sessions::OpenedFile>>> files;
+    for (const Document& document : documents) {
+      files.emplace_back(
+          owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+      cluster->simulation.RunFor(100us);
+    }
+    cluster->simulation.RunFor(1s);
+    granted_count += std::ranges::count_if(waiters, [](auto& waiter) { return waiter.IsReady(); });
+    for (std::size_t index = 0; index < files.size(); ++index)
+      EXPECT_NE(files[index].GetResult().has_value(), waiters[index].IsReady());
+  }
+  RecordProperty("granted_count", static_cast<int>(granted_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(granted_count, 0), "granted_count");
+}
+
 // The owner locks its documents while kSilentNode has a backup without the lock of some.
 class BackupBypassTest : public RestorationTest, public testing::WithParamInterface<Duration> {
  protected:
@@ -1031,6 +1101,7 @@ TEST_P(RelocationTest, HandlesSurviveACrashAtAnyTimeAfterAJoin) {
 
 INSTANTIATE_TEST_SUITE_P(Ages, RelocationTest, testing::Values(100ms, 4s));
 
+// The owner closes handles that deny writing, but its node crashes before it has the answers.
 class UnansweredCloseTest : public RestorationTest {
  protected:
   void OpenDocuments(Duration idle_duration) {

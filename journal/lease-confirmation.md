@@ -46,7 +46,8 @@ These are alternating runs of `scripts/benchmark.py --storage cephfs --set clust
 kept the host's load average above 100 on 32 cores, which explains the tails and the spread. The worst case is the first row: a lock
 that needed no message now takes one read from an OSD.
 
-Each request of an SMB compound makes its own check. One check per compound would remove that multiple.
+Each request of an SMB compound makes its own check. One check per compound would remove that multiple. A lock, an unlock and a close
+[no longer make two](cephfs-metadata-requests.md#what-each-change-gained).
 
 **Tests.** `test_resumed_node_without_peers_and_storage_grants_nothing[boot,wall-true]`, which was an expected failure, `NodeLeaseTest`, the
 Spin model, and the simulator's counter `host.dead_node_resumed_unaware`.

@@ -197,6 +197,7 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
                                                        LockSequence sequence, bool is_imported) {
   auto& sequences = *handle->durability.mutable_lock_sequences();
   const bool has_sequence = sequence.index != 0;
+  bool has_erased_sequence = false;
   if (const auto latest = sequences.find(sequence.index);
       has_sequence && latest != sequences.end()) {
     if (latest->second == sequence.number) {
@@ -205,6 +206,7 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
       co_return Version{};
     }
     sequences.erase(latest);
+    has_erased_sequence = true;
   }
   BackupSender& backups = durable_table_.GetBackups();
   const LockChange request{elements, sequence};
@@ -232,7 +234,9 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
                   [&](locking::RangeLock lock) { return std::ranges::count(locks, lock) == 0; });
   }
   if (has_sequence && version) sequences[sequence.index] = sequence.number;
-  const bool is_outdated = is_announced ? !version : version != Fail(Status::kLockNotGranted);
+  // Numbers wrap around, so an erased one in a backup would make a later request pass for a replay.
+  const bool is_outdated =
+      is_announced ? !version : has_erased_sequence || version != Fail(Status::kLockNotGranted);
   if (is_outdated && (handle->HasBackup() || handle->durability.is_persistent())) {
     co_await backups.Synchronize(handle);
   } else if (handle->backup_nodes.empty()) {

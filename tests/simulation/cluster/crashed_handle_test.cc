@@ -498,6 +498,31 @@ TEST_F(RestorationTest, RefusedLockInProgressIsNotInTheBackup) {
   for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
 }
 
+TEST_F(RestorationTest, RefusalsThatWrapTheSequenceNumberMakeNoReplay) {
+  constexpr std::uint32_t kNumberCount = 16;
+  StartCluster();
+  const Document document = OpenDocument(0, {.is_persistent = true});
+  std::uint32_t request_count = 0;
+  const auto change_lock = [&](std::uint32_t flags) {
+    const LockElement element{{0, 1}, flags};
+    const auto version = RunTask(owner->GetLocks().ChangeLocks(
+        document.request.handle_id, {&element, 1}, {}, {1, request_count++ % kNumberCount}));
+    return version ? Status::kSuccess : version.error();
+  };
+  ASSERT_EQ(change_lock(kImmediateLock), Status::kSuccess);
+  ASSERT_EQ(change_lock(kUnlock), Status::kSuccess);
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  const sessions::HandleId id = OpenPlainHandle(*colleague, document.path);
+  ASSERT_EQ(cluster->ChangeLock(*colleague, id, kImmediateLock), Status::kSuccess);
+  const std::uint64_t backup_count = cluster->GetCount("durable.backups");
+  for (std::uint32_t count = 1; count < kNumberCount; ++count)
+    ASSERT_EQ(change_lock(kImmediateLock), Status::kLockNotGranted);
+  EXPECT_LE(cluster->GetCount("durable.backups"), backup_count + 1);
+  CrashOwnersNode();
+  ASSERT_EQ(Reconnect(document), Status::kSuccess);
+  EXPECT_EQ(change_lock(kImmediateLock), Status::kLockNotGranted);
+}
+
 TEST_F(RestorationTest, FlushLetsAnExclusiveHandleSurviveOnNetworkStorage) {
   Scenario scenario = CreateCrashScenario();
   scenario.has_network_storage = true;

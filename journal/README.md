@@ -180,4 +180,5 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Fourth review of the checks, before release 0.3](fourth-review-of-checks-0.3.md)
 - [The testers' reproductions](reproductions-0.3.md)
 - [The independent check after the redesign of writes, deletions, saves and handles](independent-check-0.4.md)
+- [The independent check of the speed work](independent-check-of-speed-work.md)
 - [The release check of 0.4.0](release-check-0.4.md)

@@ -17,6 +17,6 @@ the others, so **it compares one run with two**, and shows a direction only.
 | Cold lock p99, ms | 2.6 | 6.4, 3.6 |
 | Cold storage calls per request | 2.51 | 2.88, 2.76 |
 
-The p99 values are within those that [0.4.0 had in other runs](../docs/performance.md). The lock's median fits its second round trip, which
+The p99 values are within those that [0.4.0 had in other runs](figures-of-0.2-and-0.3.md#030-beside-040). The lock's median fits its second round trip, which
 stores a durable handle's backup before the answer. The further storage calls of the cold phase are mostly `getattr` and `listxattr`; their cause
 is not examined.

@@ -76,3 +76,64 @@ The recovery master is killed under native `office-peak` on tmpfs: `failover --d
 | Fault until 99% of its 1,250 clients work again | 1,000 | 512, 786, 1,092 | 362, 434, 663 | Met twice |
 | The survivors' p99 until then | 25 | 79, 116, 443 | 74, 107, 125 | **Missed** |
 | Longest stall of a survivor | 500 | 146, 149, 345 | 133, 187, 210 | Met |
+
+## 0.3.0 beside 0.4.0
+
+The targets are those of 0.4.0.
+
+The two versions ran alternately under one load generator, and each cell lists three runs in order. No answer was wrong, and no request failed or timed out, except
+those of a killed node. The hypervisor withheld at most 2.1% of the time. "0.4.0" is commit 5f267b38. It precedes four fixes of the release, one of which adds a
+storage call when a file's last block is not in the data cache.
+
+SMB is 3.1.1, encrypted, with leases and durable handles, for ordinary users with ACLs. Latencies of seconds are those of a backlog.
+`save-storm` and the overloaded runs of 0.3.0 on slow storage ended with unsent requests, so their latencies are lower bounds.
+
+### The office on storage with latency
+
+**The cluster serves the office's peak, also just after a start. A warm open's p99 is twice its target.** Six nodes serve 7,500 SMB desktops, which send 37,500 requests/s,
+and each storage call takes 0.5 ms. The warm target is three times the sum of one such call and the p99 of a bare TCP echo.
+
+| Measure | Target | 0.4.0 | 0.3.0 | Result |
+|---|--:|--:|--:|---|
+| Warm: 1,000 requests/s served | 37.5 | 37.4, 37.6, 37.5 | 34.3, 37.5, 37.4 | Met |
+| Open p99, ms | 3 | 7.0, 5.5, 7.4 | 14,800, 22, 25 | **Missed** |
+| Lock p99, ms | 3 | 3.4, 2.0, 3.8 | 13,000, 6.7, 9.5 | **Missed twice** |
+| Storage calls per request | 1 | 2.2, 2.2, 2.2 | 3.7, 3.6, 3.5 | **Missed** |
+| Processor time per request, with polling, us | | 430, 426, 431 | 450, 369, 368 | |
+| From 12 s after a start, with saves: 1,000 requests/s | 37.5 | 37.4, 37.4, 37.4 | 30.9, 34.7, 31.3 | Met |
+| Open p99, ms | 10 | 21, 10.6, 7.0 | 13,100, 9,100, 12,300 | **Missed twice** |
+| Lock p99, ms | 10 | 9.5, 6.2, 2.8 | 11,800, 6,200, 10,500 | Met |
+| A whole save's p99, ms | 50 | 232, 130, 88 | 17,000, 15,400, 16,700 | **Missed** |
+
+### The whole firm
+
+24 nodes on tmpfs serve 30,000 SMB desktops, which send 150,000 requests/s. **That saturates the host with either version.**
+
+| Measure | Target | 0.4.0 | 0.3.0 | Result |
+|---|--:|--:|--:|---|
+| 1,000 requests/s served | 150 | 154, 150, 151 | 152, 150, 150 | Met |
+| Open p50, ms | | 217, 58, 54 | 75, 45, 32 | |
+| Open p99, ms | 1.5 | 1,750, 309, 332 | 468, 395, 249 | **Missed** |
+| Lock p99, ms | 1.5 | 1,510, 239, 276 | 413, 367, 191 | **Missed** |
+| Processor time per request, us | 80 | 167, 167, 165 | 167, 165, 165 | **Missed** |
+| 800 more users load an assembly: p99, s | 0.5 | 13.5, 12.5, 12.9 | 12.9, 12.0, 11.8 | **Missed** |
+| A node is killed: the first waiter's grant, ms | 250 | 226, 187, 201 | 149, 212, 225 | Met |
+| 99% of its clients work again, s | 1 | 3.7, 4.2, 3.5 | 1.9, 1.1, 1.2 | **Missed** |
+| Their durable handles that are not reclaimed | | 218, 200, 157 | 2,052, 1,655, 1,827 | |
+| The survivors' p99 until then, s | 0.025 | 2.2, 2.3, 1.8 | 2.4, 0.86, 0.93 | **Missed** |
+
+### Single workloads
+
+24 nodes on tmpfs, without other load. A bare TCP echo with 800 connections serves 1,420,000 to 1,570,000 requests/s.
+
+| Workload | Measure | Target | 0.4.0 | 0.3.0 | Result |
+|---|---|--:|--:|--:|---|
+| `assembly-storm`, SMB | A load's p99, ms | | 660, 590, 639 | 696, 712, 636 | |
+| `save-storm`, SMB | Saves/s, overloaded | 10,000 | 2,671, 2,764, 2,744 | 2,192, 2,478, 2,411 | **Missed** |
+| `shared-database`, SMB | Lock p99 at 100,000 requests/s, ms | 10 | 3.7, 4.7, 4.9 | 1.8, 2.1, 1.3 | Met |
+| `hot-file`, native | 1,000 requests/s | | 934, 975, 944 | 875, 986, 969 | |
+| `private-files`, native | 1,000 requests/s | | 526, 528, 511 | 503, 546, 553 | |
+| `bulk-io`, native | MiB/s written | | 1,053, 1,259, 1,186 | 984, 1,147, 1,192 | |
+| | MiB/s read | | 926, 971, 852 | 830, 1,005, 922 | |
+
+Not measured: twice the firm, a silent node under the firm's load, one node on 8 cores, `shared-database` through one node, and copies beside Samba on one host.

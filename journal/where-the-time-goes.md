@@ -63,7 +63,7 @@ its 5 ms, on all nodes or on its own, was over three times the usual.
 
 ## The table again, for 0.4.0
 
-One run each of 5f267b38, with the same method and limits, and at most 0.7% stolen. [The manual](../docs/performance.md) has three runs without the profiler.
+One run each of 5f267b38, with the same method and limits, and at most 0.7% stolen. [Another entry](figures-of-0.2-and-0.3.md#030-beside-040) has three runs without the profiler.
 
 | | Headline | The firm | The assembly |
 |---|---|---|---|

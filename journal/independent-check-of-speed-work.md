@@ -58,7 +58,7 @@ per call. *Reports* are the checker's, which learned some documented losses afte
 | ae3d7922 | tmpfs | 6 | Single, second and simultaneous failures | 715,402 | 64 | 42 | 17 |
 | ae3d7922 | CephFS | 5 | Single, second failures, planned moves | 346,309 | 46 | 20 | 135 |
 | ae3d7922 | FUSE | 5 | Single, silences, stalls, second failures | 214,954 | 34 | 12 | 0 |
-| | | | **27 runs** | 8,228,650 | 1,173 | 551 | |
+| | | | **28 runs** | 8,228,650 | 1,173 | 551 | |
 
 No daemon crashed. No run reported lost or stale data, an outdated name, a misordered transaction or an overtaken queued waiter. The one double
 grant is the first find.

@@ -93,6 +93,9 @@ Not explained, or only by inference:
   Losses beside a silent node were sampled, not all traced.
 - Two SMB sessions were lost when their address's home was paused, probably after the yield of a failback. One lock request without an interim answer was
   overtaken after 0.38 s, beside two unfenced nodes on the saturated host.
+- **A later run at ae3d7922 lost 75 durable and persistent handles.** A node was killed 68 ms after it had rejoined, during the failback of their address.
+  Eighteen directed trials did not repeat that, so it is unknown whether the speed work caused it. With the later runs there were 34, with 10.6 million
+  operations and 1,498 faults. The seven at ae3d7922 had no double grant, stale read or lost data.
 
 Not run: kernel clients, NFS, multichannel, more than nine nodes, direct changes on the storage, revoked permissions, and a load that saturates the nodes.
 

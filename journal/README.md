@@ -150,6 +150,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Asserting the cost of each operation](operation-budgets.md)
 - [Separate hosts on a network file system](separate-hosts.md)
 - [The full size on separate machines](full-size-on-separate-machines.md)
+- [Faults at the full size](faults-at-full-size.md)
 - [Figures of the first release](first-release-figures.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [What the fixes of 0.5.0 cost the office](cost-of-fixes.md)

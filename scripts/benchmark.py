@@ -4,6 +4,7 @@ import argparse
 import collections
 import contextlib
 import json
+import math
 import os
 import re
 import shlex
@@ -38,7 +39,9 @@ CONCURRENT_RESULTS = {"saves": "save_time_ms", "assembly": "load_time_ms",
 HEADLINE_OPERATIONS = ("open", "lock")
 REJOIN_TIMEOUT_SECONDS = 30
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.1
-SLOW_STORAGE_DELAY_SECONDS = 0.0005
+DEFAULT_STORAGE_DELAY_MS = 0.5
+# Above this, the wake-ups that polling saves are a small part of a call.
+MAX_POLLED_DELAY_MS = 1
 # With half as many threads, the FUSE server limits the headline: journal/measuring-the-full-load.md
 CORES_PER_POLLING_THREAD = 4
 CEPH_SIZE_GIB = 16
@@ -312,7 +315,8 @@ def run_suite(cluster: Cluster, suite: Suite) -> bool:
 def run_namespace_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
     address_count = arguments.nodes * arguments.namespaces
     cluster = NamespaceCluster(directory, NAMESPACE_SUBNET, node_count=arguments.nodes,
-                               address_count=address_count, settings=arguments.set)
+                               address_count=address_count, settings=arguments.set,
+                               program_directory=arguments.server_directory)
     try:
         cluster.start()
         wait_until(lambda: address_count == sum(
@@ -323,7 +327,7 @@ def run_namespace_cluster(directory: Path, arguments: argparse.Namespace) -> Ite
 
 
 @contextlib.contextmanager
-def run_local_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
+def run_loopback_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
     command = [arguments.server_directory / "godwit", "cluster"]
     try:
         subprocess.run([*command, "start", "--dir", directory, "--nodes", str(arguments.nodes),
@@ -334,11 +338,20 @@ def run_local_cluster(directory: Path, arguments: argparse.Namespace) -> Iterato
         subprocess.run([*command, "stop", "--dir", directory], check=True)
 
 
+def run_local_cluster(directory: Path,
+                      arguments: argparse.Namespace) -> contextlib.AbstractContextManager[Cluster]:
+    run_cluster = run_namespace_cluster if arguments.namespaces else run_loopback_cluster
+    return run_cluster(directory, arguments)
+
+
 @contextlib.contextmanager
 def run_slow_cluster(directory: Path, arguments: argparse.Namespace) -> Iterator[Cluster]:
     polling_count = len(os.sched_getaffinity(0)) // CORES_PER_POLLING_THREAD
-    with (SlowStorage(directory / "backing", directory / "storage", SLOW_STORAGE_DELAY_SECONDS,
-                      polling_count or 4, poll=polling_count > 0) as storage,
+    if arguments.storage_delay_ms > MAX_POLLED_DELAY_MS:
+        polling_count = 0
+    with (SlowStorage(directory / "backing", directory / "storage",
+                      arguments.storage_delay_ms / 1000, polling_count or 4,
+                      poll=polling_count > 0) as storage,
           run_local_cluster(directory, arguments) as cluster,
           open(storage.mount_point / "cluster/benchmark-probe", "w") as probe_file):
         yield Cluster(cluster.config_path, storage.backing_directory / "data",
@@ -378,12 +391,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--suite", choices=SUITES,
                         help="runs the workloads of a target instead, beside their roofline")
     parser.add_argument("--storage", choices=CLUSTER_RUNNERS,
-                        help="by default tmpfs, or the suite's; slow is FUSE with 0.5 ms per call; "
-                             "it and cephfs need root")
+                        help="by default tmpfs, or the suite's; slow is FUSE with a delay per "
+                             "call; it and cephfs need root")
+    parser.add_argument("--storage-delay-ms", type=float,
+                        help=f"of each call on slow; by default {DEFAULT_STORAGE_DELAY_MS}")
     parser.add_argument("--nodes", type=int, help=f"by default {DEFAULT_NODE_COUNTS}")
     parser.add_argument("--namespaces", type=int, metavar="ADDRESSES", choices=range(1, 7),
                         help="runs each node in a network namespace, with so many public "
-                             "addresses, on tmpfs; needs root")
+                             "addresses; needs root")
     parser.add_argument("--parent-directory", default="/dev/shm", help="of the cluster's storage")
     parser.add_argument("--server-directory", type=Path, default=PROGRAM_DIRECTORY,
                         help="has the godwit and godwitd to measure")
@@ -402,9 +417,12 @@ def parse_arguments() -> argparse.Namespace:
         arguments.storage = SUITES[arguments.suite].storage if arguments.suite else "tmpfs"
     if arguments.storage != "tmpfs" and os.geteuid() != 0:
         parser.error(f"--storage {arguments.storage} needs root")
-    if arguments.namespaces and (arguments.storage != "tmpfs" or os.geteuid() != 0
-                                 or arguments.server_directory != PROGRAM_DIRECTORY):
-        parser.error("--namespaces needs root and tmpfs, and excludes --server-directory")
+    if arguments.namespaces and (arguments.storage == "cephfs" or os.geteuid() != 0):
+        parser.error("--namespaces needs root, and excludes --storage cephfs")
+    if arguments.storage_delay_ms is None:
+        arguments.storage_delay_ms = DEFAULT_STORAGE_DELAY_MS
+    elif arguments.storage != "slow" or not 0 <= arguments.storage_delay_ms < math.inf:
+        parser.error("--storage-delay-ms needs --storage slow, and a number that is not negative")
     if arguments.nodes is None:
         arguments.nodes = DEFAULT_NODE_COUNTS[arguments.storage]
     arguments.server_directory = arguments.server_directory.resolve()
@@ -413,8 +431,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    start_cluster = (run_namespace_cluster if arguments.namespaces
-                     else CLUSTER_RUNNERS[arguments.storage])
+    start_cluster = CLUSTER_RUNNERS[arguments.storage]
     with tempfile.TemporaryDirectory(prefix="godwit-", dir=arguments.parent_directory) as directory:
         with start_cluster(Path(directory).resolve(), arguments) as cluster:
             if arguments.breakdown:

@@ -23,7 +23,7 @@ class NamespaceCluster(LocalCluster):
     """Requires root. From `start` to `stop`, the calling thread is the clients' host."""
 
     def __init__(self, directory, subnet, public_interface="eth0", command_prefix=(),
-                 node_count=3, address_count=None, settings=()):
+                 node_count=3, address_count=None, settings=(), program_directory=None):
         """`subnet` is an address with a prefix length, and `{}` in place of the host number.
 
         With public_interface="eth1", each host has a second link, for its public addresses.
@@ -31,6 +31,7 @@ class NamespaceCluster(LocalCluster):
         super().__init__(directory, node_count)
         self._address_count = address_count
         self._settings = settings
+        self._program_directory = program_directory or get_program_path("godwitd").parent
         self._subnet = subnet
         self._command_prefix = command_prefix
         self._public_interface = public_interface
@@ -57,7 +58,7 @@ class NamespaceCluster(LocalCluster):
         command = ["ip", "netns", "exec", f"{self._namespace}-{node_id}", *self._command_prefix]
         with config_path.with_suffix(".log").open("a") as log:
             process = subprocess.Popen(
-                [*command, get_program_path("godwitd"), "--config", config_path], stderr=log
+                [*command, self._program_directory / "godwitd", "--config", config_path], stderr=log
             )
         self._cleanup.enter_context(process)
         self._cleanup.callback(process.kill)
@@ -158,10 +159,11 @@ class NamespaceCluster(LocalCluster):
             arguments += ["--public-address", self._get_public_subnet().format(100 + index)]
         settings += [*self._settings, *self.common_settings]
         arguments += [f"--set={setting}" for setting in settings]
-        run_program("godwit", "cluster", "create", *arguments)
+        run_program(self._program_directory / "godwit", "cluster", "create", *arguments)
         self.share_directory.mkdir(parents=True)
         (storage_directory / "cluster").mkdir()
-        run_program("godwitd", "--config", self._get_node_config_path(0), "--create-cluster")
+        run_program(self._program_directory / "godwitd", "--config", self._get_node_config_path(0),
+                    "--create-cluster")
 
     def _get_node_config_path(self, node_id):
         return self.directory / "nodes" / str(node_id) / "godwitd.toml"

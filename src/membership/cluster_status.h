@@ -30,6 +30,7 @@ std::string_view GetNodeStateName(NodeState state);
 struct MoveProgress {
   Generation idle_generation{};  // In which it has no session or address to move; zero if none.
   bool is_vacant = false;        // It has no session and no address.
+  std::uint64_t disconnection_count = 0;  // The sessions that its drains have ended.
 };
 
 struct NodeStatus {
@@ -38,6 +39,7 @@ struct NodeStatus {
   std::uint32_t process_id = 0;    // Zero if unknown.
   std::string fencing_error;       // The fence agent's latest failure, in state kFencing.
   bool has_pending_moves = false;  // Of sessions or addresses.
+  std::uint64_t disconnection_count = 0;  // See MoveProgress.
   std::string degradation_cause;
   cluster_log::ClusterVersion max_version{};  // That its program implements; zero if unknown.
 };

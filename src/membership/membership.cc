@@ -433,6 +433,7 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_lease_counter(lease_renewer_.GetCounter());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != node_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
+  heartbeat.set_disconnection_count(move_progress_.disconnection_count);
   heartbeat.set_degradation_cause(node_.degradation_cause);
   heartbeat.set_sequence_number(heartbeat_sequence_number_);
   heartbeat.set_silence_ms((node_.GetTime() - broadcast_time_) / 1ms);

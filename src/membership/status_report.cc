@@ -22,6 +22,7 @@ void AddMoveState(const cluster_log::View& view, Generation generation,
                   const proto::Heartbeat& heartbeat, NodeStatus& node) {
   node.max_version = cluster_log::ClusterVersion{heartbeat.max_cluster_version()};
   node.has_pending_moves = generation != view.generation || heartbeat.has_pending_moves();
+  node.disconnection_count = heartbeat.disconnection_count();
   node.degradation_cause = heartbeat.degradation_cause();
   if (node.state != NodeState::kActive || !view.modes.contains(node.id)) return;
   if (view.GetMode(node.id) == cluster_log::NodeMode::kUnhealthy) {

@@ -4,6 +4,7 @@
 #include "file_store/names.h"
 #include "file_store/stream_format.h"
 #include "files/handles/handle.h"
+#include "files/transient_errors.h"
 #include "identity/names.h"
 #include "sessions/continuity/durable_service.h"
 
@@ -11,6 +12,12 @@ namespace godwit::sessions {
 namespace {
 
 using records::Caching;
+
+// A client gives a handle up after one failed reconnection, so the node repeats that after a
+// storage error, for about 0.5 s in all. Linux reconnects its handles in turn, within their grace
+// period.
+constexpr Duration kFirstRetryInterval = 4ms;
+constexpr Duration kMaxRetryInterval = 256ms;
 
 Duration SelectTimeout(Duration requested) {
   return requested == Duration{} ? kDefaultDurableTimeout : std::min(requested, kMaxDurableTimeout);
@@ -49,6 +56,7 @@ Task<Status> CheckReconnectionPath(files::FileService& files, const files::Tree&
     co_return Status::kSuccess;
   }
   const auto info = co_await files.StatPath(tree, parts->file);
+  if (!info && files::IsTransient(info.error())) co_return info.error();
   co_return info && info->inode == inode ? Status::kSuccess : Status::kInvalidParameter;
 }
 
@@ -141,6 +149,16 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
 
 Task<Result<OpenedFile>> DurableOpener::Reconnect(TreeId tree_id, std::string_view path,
                                                   ReconnectRequest request) {
+  Scheduler& scheduler = session_.environment.scheduler;
+  for (Duration interval = kFirstRetryInterval;; interval *= 2) {
+    auto file = co_await ExecuteReconnection(tree_id, path, request);
+    if (file != Fail(Status::kUnexpectedIoError) || interval > kMaxRetryInterval) co_return file;
+    co_await SleepFor(scheduler, interval);
+  }
+}
+
+Task<Result<OpenedFile>> DurableOpener::ExecuteReconnection(TreeId tree_id, std::string_view path,
+                                                            const ReconnectRequest& request) {
   if (request.handle_id == HandleId{} || session_.user.sid.empty()) {
     co_return Fail(Status::kObjectNameNotFound);
   }
@@ -314,9 +332,12 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, AcquiredHa
       if (file.has_set_delete_pending)
         std::ignore = co_await files_.SetDeletePending(*handle->handle, false);
     }
-    if (status == Status::kSuccess && !handle->is_discarded && !info)
+    if (status == Status::kSuccess && !handle->is_discarded && !info) {
       info = co_await files_.QueryInfo(*handle->handle);
-    if (!info || handle->is_discarded) status = Status::kObjectNameNotFound;
+      if (!info) status = info.error();
+    }
+    if (handle->is_discarded || (status != Status::kSuccess && !files::IsTransient(status)))
+      status = Status::kObjectNameNotFound;
   }
   if (status == Status::kSuccess && handle->durability.is_persistent())
     co_await table.GetBackups().Synchronize(handle);

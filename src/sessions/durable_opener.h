@@ -39,7 +39,8 @@ class DurableOpener {
   // that runs. Any other use of its create ID fails with kDuplicateObjectId.
   Task<Result<OpenedFile>> Open(TreeId tree_id, std::string_view path, files::OpenOptions options,
                                 DurableRequest request);
-  // Restores a disconnected handle with its ID, lease and locks, or fails.
+  // Restores a disconnected handle with its ID, lease and locks, or fails. After a storage error
+  // the handle stays disconnected, and the status is not kObjectNameNotFound.
   Task<Result<OpenedFile>> Reconnect(TreeId tree_id, std::string_view path,
                                      ReconnectRequest request);
   // For a client that reconnects all its handles at once; see DurableService::AnnounceClient.
@@ -69,6 +70,8 @@ class DurableOpener {
                                         const std::string& create_id, bool awaits_create);
   Task<Result<OpenedFile>> ExecuteOpen(TreeId tree_id, std::string_view path,
                                        files::OpenOptions options, DurableRequest request);
+  Task<Result<OpenedFile>> ExecuteReconnection(TreeId tree_id, std::string_view path,
+                                               const ReconnectRequest& request);
   // Gives the handle back, and fails, unless `status` is kSuccess.
   Task<Result<OpenedFile>> ConnectHandle(TreeId tree_id, AcquiredHandle acquired, Status status);
 

@@ -14,6 +14,7 @@
 #include "files/io/data_cache.h"
 #include "files/io/modification_claims.h"
 #include "files/streams/stream_data.h"
+#include "files/transient_errors.h"
 #include "namespace/resolution/nested_volumes.h"
 #include "namespace/resolution/path_resolver.h"
 #include "records/lock_service.h"
@@ -236,7 +237,8 @@ Task<Result<std::optional<FileInfo>>> FileAttributes::CheckHandleAccess(Handle& 
   if (info.is_delete_pending || is_previous_version) co_return file_info;
   if (handle.stream) info.path.resize(info.path.rfind(':'));
   const auto checked = co_await CheckPathAccess(tree, info.path, access);
-  if (!checked && checked.error() == Status::kAccessDenied) co_return Fail(Status::kAccessDenied);
+  if (!checked && (checked.error() == Status::kAccessDenied || IsTransient(checked.error())))
+    co_return Fail(checked.error());
   co_return file_info;
 }
 

@@ -2,6 +2,7 @@
 
 #include "effects/concurrent_tasks.h"
 #include "files/handles/handle_transfer.h"
+#include "files/transient_errors.h"
 #include "identity/names.h"
 #include "records/codec.h"
 #include "records/leases/lease_moves.h"
@@ -61,12 +62,6 @@ void PrepareRestoration(const HandleState& current, HandleState& state) {
   state.clear_disconnected_duration();                     // Its client has returned.
 }
 
-// Returns true if a failure of this status says nothing about the file's existence.
-bool IsTransient(Status status) {
-  return status == Status::kRetry || status == Status::kInsufficientResources ||
-         status == Status::kUnexpectedIoError;
-}
-
 // Opens a file without access, which keeps its directories in use meanwhile.
 Task<Result<files::OpenResult>> OpenForRestoration(files::FileService& files,
                                                    const files::Tree& tree, std::string_view path,
@@ -92,7 +87,7 @@ Task<Result<files::OpenResult>> OpenOrphanedFile(files::FileService& files, cons
   if (!durability.next_path().empty()) paths.emplace_back(durability.next_path());
   for (const std::string_view path : paths) {
     const auto opened = co_await OpenForRestoration(files, tree, path, GetIntent(state));
-    if (!opened && IsTransient(opened.error())) co_return Fail(Status::kPending);
+    if (!opened && files::IsTransient(opened.error())) co_return Fail(Status::kPending);
     if (!opened) continue;
     if (IsSameFile(*opened->handle, state)) co_return opened;
     std::ignore = co_await files.Close(*opened->handle);

@@ -253,6 +253,40 @@ TEST_F(DurableHandleTest, DrainKeepsTheLockOfAHandleWhoseHandleBreakHasTimedOut)
   EXPECT_THAT(file.statuses, testing::ElementsAre(Status::kSuccess, Status::kSuccess));
 }
 
+// Fails each storage call of a reconnection in turn, on the handle's own node and on another.
+TEST_F(DurableHandleTest, ReconnectionSurvivesAStorageError) {
+  simulation_.RunFor(10s);
+  const std::vector<Daemon*> daemons = cluster_.GetRunningDaemons();
+  File file{.path = "file"};
+  int call_count = 0;
+  int failing_index = -1;
+  simulation_.GetVolume().SetFaultInjector([&](const FileCall& call) -> std::optional<FileFault> {
+    if (!call.path.starts_with(kShareDirectory) || call_count++ != failing_index)
+      return std::nullopt;
+    return FileFault();
+  });
+  for (Daemon* destination : {daemons[0], daemons[1]}) {
+    int index = 0;
+    do {
+      const sessions::SessionPointer session = Connect(*destination);
+      const sessions::SessionPointer holder = Connect(*daemons[0]);
+      file.path += 'x';
+      ++file.lease.key->key[0];
+      simulation_.GetVolume().WriteFile(GetStoragePath(file.path), "");
+      file.handle_id = OpenDurable(*holder, file).value().handle_id;
+      daemons[0]->GetNode().GetSessionManager().AbandonSession(*holder);
+      simulation_.RunFor(100ms);
+      call_count = 0;
+      failing_index = index;
+      EXPECT_TRUE(Reconnect(*session, file))
+          << "node=" << ToInteger(destination->GetId()) << " call=" << index;
+      failing_index = -1;
+    } while (++index < call_count);
+    EXPECT_GT(index, 1);
+  }
+  simulation_.GetVolume().SetFaultInjector({});
+}
+
 // The paused node learns that its buckets return before it learns of the death.
 TEST_F(DurableHandleTest, PausedMasterRestoresNoLeaseThatAnotherOpenHasPassed) {
   simulation_.RunFor(10s);

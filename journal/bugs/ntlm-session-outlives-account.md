@@ -6,6 +6,11 @@
 
 **Cause.** Only the logon asks the domain. Unlike a ticket, its result has no lifetime.
 
-**Open.** Not attempted.
+**Fix.** A node repeats the logon's LDAP queries for the users of its NTLM sessions, in turn. It ends the sessions of a deleted, disabled or expired
+account, and gives the others their present groups, as a new ticket would. A locked-out account keeps its sessions, since anybody can cause that.
 
-**Expected failure.** `test_ntlm_session_ends_after_the_domain_disables_its_user`.
+An expiry like a ticket's was rejected without a trial: a client would need a controller for its new logon, so an outage of the domain would cost its locks.
+
+**Cost.** A node with such sessions makes one LDAP connection and at most 64 searches every 15 s. So a change takes 10 minutes to reach a node's 1,250 NTLM users.
+
+**Test.** `test_ntlm_goes_through_winbind`.

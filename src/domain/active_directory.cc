@@ -103,6 +103,22 @@ auto ActiveDirectory::FindAccounts(Credentials credentials, std::vector<std::str
       });
 }
 
+auto ActiveDirectory::FindEnabledUsers(Credentials credentials, std::vector<std::string> sids)
+    -> Answer<LogonList> {
+  return AskUnlessFailing<LogonList>(
+      std::move(credentials),
+      [sids = std::move(sids), now = environment_.scheduler.GetWallTime()](
+          DirectoryConnection& directory) -> Result<LogonList, std::string> {
+        LogonList logons;
+        for (const std::string& sid : sids) {
+          auto logon = directory.FindEnabledUser(sid, now);
+          if (!logon) return Fail(logon.error());
+          logons.push_back(*std::move(logon));
+        }
+        return logons;
+      });
+}
+
 template <typename Value>
 auto ActiveDirectory::AskController(Credentials credentials, Query<Value> query) -> Answer<Value> {
   struct Call {

@@ -33,6 +33,8 @@ class ActiveDirectory final : public identity::DomainBackend {
   Answer<proto::Keytab> ApplyPendingPassword(Credentials credentials) override;
   Answer<AccountList> FindAccounts(Credentials credentials,
                                    std::vector<std::string> queries) override;
+  Answer<LogonList> FindEnabledUsers(Credentials credentials,
+                                     std::vector<std::string> sids) override;
 
  private:
   template <typename Value>

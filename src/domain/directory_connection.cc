@@ -10,6 +10,8 @@
 #include <sasl/sasl.h>
 
 #include "access/security_descriptor.h"
+#include "base/file_time.h"
+#include "base/parse_integer.h"
 #include "domain/keytab.h"
 
 // libldap exports its lookup of SRV records, but declares it only in a header that is not
@@ -179,6 +181,28 @@ auto DirectoryConnection::ListGroups(const access::Sid& user_sid)
   // Every user has a primary group. An incomplete list would skip the entries that deny access.
   if (sids.empty()) return Fail(std::string("the computer account cannot read tokenGroups"));
   return sids;
+}
+
+auto DirectoryConnection::FindEnabledUser(const std::string& sid, WallTime now)
+    -> Answer<std::optional<identity::DomainLogon>> {
+  constexpr std::uint32_t kDisabledFlag = 2;
+  const auto entry =
+      FindEntry(domain_base_, LDAP_SCOPE_SUBTREE, fmt::format("(objectSid={})", sid),
+                {"objectSid", "sAMAccountName", "userAccountControl", "accountExpires"});
+  if (!entry) return Fail(entry.error());
+  if (!*entry) return std::nullopt;
+  // An attribute that the computer account cannot read disables nobody.
+  const auto flags = ParseInteger<std::uint32_t>((*entry)->GetValue("userAccountControl"));
+  const auto expiry = ParseInteger<std::uint64_t>((*entry)->GetValue("accountExpires"));
+  const bool has_expired = expiry.value_or(0) != 0 && FromWindowsTime(*expiry) <= now;
+  if ((flags.value_or(0) & kDisabledFlag) != 0 || has_expired) return std::nullopt;
+  const auto user_sid = access::DecodeSid((*entry)->GetValue("objectSid"));
+  if (!user_sid) return Fail(fmt::format("the computer account cannot read sid={}", sid));
+  return ListGroups(*user_sid).map([&](std::vector<access::Sid> group_sids) {
+    return std::optional(identity::DomainLogon{
+        {*user_sid, domain_.name() + '\\' + (*entry)->GetValue("sAMAccountName")},
+        std::move(group_sids)});
+  });
 }
 
 auto DirectoryConnection::FindEntry(const std::string& base, int scope, const std::string& filter,

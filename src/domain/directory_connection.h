@@ -26,6 +26,9 @@ class DirectoryConnection {
   Answer<std::optional<identity::DomainAccount>> FindAccount(const std::string& query);
   // Includes the primary group and nested ones.
   Answer<std::vector<access::Sid>> ListGroups(const access::Sid& user_sid);
+  // See DomainBackend::FindEnabledUsers.
+  Answer<std::optional<identity::DomainLogon>> FindEnabledUser(const std::string& sid,
+                                                               WallTime now);
 
  private:
   struct Entry;

@@ -55,6 +55,7 @@ class DomainBackend {
   template <typename Value>
   using Answer = Task<Result<Value, std::string>>;
   using AccountList = std::vector<std::optional<DomainAccount>>;
+  using LogonList = std::vector<std::optional<DomainLogon>>;
 
   virtual ~DomainBackend() = default;
 
@@ -79,6 +80,10 @@ class DomainBackend {
   // Returns one element per query, which is a SID, an account name or a user principal name.
   virtual Answer<AccountList> FindAccounts(DomainCredentialsPointer credentials,
                                            std::vector<std::string> queries) = 0;
+
+  // Returns one element per SID, which is nullopt if that user is deleted, disabled or expired.
+  virtual Answer<LogonList> FindEnabledUsers(DomainCredentialsPointer credentials,
+                                             std::vector<std::string> sids) = 0;
 };
 
 }  // namespace godwit::identity

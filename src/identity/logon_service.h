@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -24,6 +25,8 @@ struct TicketLogon {
 // The logons in which a client sends no password. Each fails with kLogonFailure.
 class LogonService {
  public:
+  using UserList = std::vector<std::optional<User>>;
+
   virtual ~LogonService() = default;
 
   // Also true until this node knows whether the cluster has joined a domain.
@@ -37,6 +40,10 @@ class LogonService {
 
   // A failure is delayed. A local user's password must have been set under a known cluster secret.
   virtual Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtlmProof proof) = 0;
+
+  // Returns each of the domain's users with its present groups, or nullopt for one who may no
+  // longer log on. The error names the cause.
+  virtual Task<Result<UserList, std::string>> RenewDomainUsers(std::vector<std::string> sids) = 0;
 };
 
 }  // namespace godwit::identity

@@ -91,6 +91,21 @@ Task<Result<TicketLogon, std::string>> UserAuthenticator::AuthenticateWithTicket
   });
 }
 
+auto UserAuthenticator::RenewDomainUsers(std::vector<std::string> sids)
+    -> Task<Result<UserList, std::string>> {
+  const auto credentials = membership_.GetCredentials(co_await registry_.ReadRecords());
+  if (!credentials) co_return Fail(credentials.error());
+  auto logons = co_await membership_.GetBackend().FindEnabledUsers(*credentials, std::move(sids));
+  if (!logons) co_return Fail(logons.error());
+  UserList users;
+  for (std::optional<DomainLogon>& logon : *logons) {
+    users.emplace_back();
+    if (!logon) continue;
+    if (auto user = co_await AdmitDomainUser(*logon)) users.back() = *std::move(user);
+  }
+  co_return users;
+}
+
 Task<Result<User>> UserAuthenticator::RunThrottled(const LogonAttempt& attempt,
                                                    Task<Result<User>> test) {
   Scheduler& scheduler = dependencies_.environment.scheduler;

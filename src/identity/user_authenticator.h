@@ -27,6 +27,7 @@ class UserAuthenticator final : public LogonService {
                                                                 LogonProtocol protocol,
                                                                 std::string* user_name) override;
   Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtlmProof proof) override;
+  Task<Result<UserList, std::string>> RenewDomainUsers(std::vector<std::string> sids) override;
 
  private:
   Records GetAppliedRecords() const { return Records(dependencies_.databases.GetStore()); }

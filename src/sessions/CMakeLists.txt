@@ -29,6 +29,7 @@ godwit_add_library(sessions
     handle_table.cc
     lease_confirmer.cc
     lock_requests.cc
+    ntlm_renewer.cc
     private_directories.cc
     request_withdrawer.cc
     requests/node_budget.cc

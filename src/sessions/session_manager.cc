@@ -211,6 +211,7 @@ SessionPointer SessionManager::AddSession(SessionId id, User user) {
   SessionPointer session(new Session(context_, id, std::move(user), token.SerializeAsString(),
                                      GenerateRandomInteger() >> 2));
   sessions_.emplace(id, session);
+  ntlm_renewer_.HandleNewSession(session->GetUser());
   return session;
 }
 

@@ -15,6 +15,7 @@
 #include "sessions/continuity/movable_connections.h"
 #include "sessions/continuity/redirect_resolver.h"
 #include "sessions/continuity/session_drainer.h"
+#include "sessions/ntlm_renewer.h"
 #include "sessions/resume_timeouts.h"
 #include "sessions/session.h"
 #include "sessions/session_messenger.h"
@@ -158,6 +159,7 @@ class SessionManager {
   bool IsMember() const;
 
  private:
+  friend class NtlmRenewer;
   friend class SessionDrainer;
   friend class SessionMessenger;
   friend class SessionTransfer;
@@ -198,6 +200,7 @@ class SessionManager {
   SessionDrainer drainer_{*this};
   std::unique_ptr<DurableService> durable_service_;
   ResumeTimeouts resume_timeouts_;
+  NtlmRenewer ntlm_renewer_{*this};
   TaskScope tasks_;
 };
 

@@ -450,7 +450,33 @@ def test_user_keeps_its_uid_in_a_new_cluster_directory(controller, make_name, tm
     assert get_uid(later_user) == expected_uid
 
 
-def test_ntlm_goes_through_winbind(member, controller, make_name):
+def check_ntlm_sessions_follow_the_domain(member, controller, make_name, exit_stack):
+    team = make_name("staff")
+    users = {name: make_name(name) for name in ["kept", "disable", "delete", "expire", "left"]}
+    for user in users.values():
+        controller.add_user(user, [team])
+    share, _ = member.add_share("--write", f"CORP\\{team}")
+    clients = {change: RawClient(get_smb_address(member, 0)) for change in users}
+    for change, client in clients.items():
+        exit_stack.callback(client.close)
+        status = client.log_on(users[change], PASSWORD, domain="CORP", hashed_domain="CORP")
+        assert status == client.connect_tree(share) == Status.SUCCESS
+    for change in ("disable", "delete"):
+        controller.run_tool("user", change, users[change])
+    controller.set_attribute(users["expire"], "accountExpires", 130_000_000_000_000_000)  # 2012
+    controller.run_tool("group", "removemembers", team, users["left"])
+
+    def list_connected_users():
+        sessions = json.loads(member.run_cli("session", "list", "--json").stdout)
+        return {change for change, user in users.items() if user in str(sessions)}
+
+    wait_until(lambda: list_connected_users() == {"kept", "left"}, 60)
+    wait_until(lambda: clients["left"].connect_tree(share) == Status.ACCESS_DENIED, 60)
+    clients["kept"].open_file("file")
+
+
+def test_ntlm_goes_through_winbind(member, controller, make_name, exit_stack):
+    """A package has one winbindd, so this test has all that need it."""
     user, team = map(make_name, ["alice", "team"])
     controller.add_user(user, [team])
     share, directory = member.add_share("--write", f"CORP\\{team}")
@@ -465,6 +491,7 @@ def test_ntlm_goes_through_winbind(member, controller, make_name):
     assert "NT_STATUS_LOGON_FAILURE" in put_file("wrong")
     assert "NT_STATUS" not in put_file(PASSWORD)
     assert (directory / "file").stat().st_uid == get_user(member, f"CORP\\{user}")["uid"]
+    check_ntlm_sessions_follow_the_domain(member, controller, make_name, exit_stack)
 
 
 def test_import_takes_a_principal_name(member, controller, make_name):

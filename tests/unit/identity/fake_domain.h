@@ -55,6 +55,11 @@ struct FakeDomain final : DomainBackend {
     co_return found;
   }
 
+  Answer<LogonList> FindEnabledUsers(DomainCredentialsPointer /*credentials*/,
+                                     std::vector<std::string> /*sids*/) override {
+    co_return Fail(std::string("no controller"));
+  }
+
   std::string name = "CORP";
   std::string password;
   std::uint32_t generated_count = 0;

@@ -37,6 +37,9 @@ class FakeDirectory final : public identity::LogonService, public identity::Prin
     if (!proof.verify_nt_hash(std::string(16, 'h'))) co_return Fail(Status::kLogonFailure);
     co_return User{std::move(attempt.name), "S-1-5-21-1"};
   }
+  Task<Result<UserList, std::string>> RenewDomainUsers(std::vector<std::string> /*sids*/) override {
+    co_return Fail(std::string("no domain"));
+  }
   Task<identity::PrincipalList> FindPrincipals(std::vector<std::string> texts) override {
     co_return identity::PrincipalList(texts.size());
   }

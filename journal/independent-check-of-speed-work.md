@@ -9,7 +9,7 @@ The load and its checker extend an earlier tester's, and are not in the reposito
 | Bug | Promise | State |
 |---|---|---|
 | [After a crash, a lock request passed for a replay](bugs/wrapped-lock-sequence-passes-for-replay.md), and two clients held the lock | P1 | Fixed by the tester |
-| [A crash just after a join or return lost handles](bugs/crash-after-join-loses-handles.md) | Durable handles | Fixed, except for [handles that change at that moment](bugs/durable-handle-lost-in-crash.md) |
+| [A crash just after a join or return lost handles](bugs/crash-after-join-loses-handles.md) | Durable handles | Fixed |
 | [A failback loses a connection from a reused port](bugs/reused-port-loses-connection-in-failback.md) | P2 | Open |
 | [One blocked call of the master stops the cluster log](bugs/blocked-append-stops-cluster-log.md) | Availability | Open |
 
@@ -94,7 +94,7 @@ Not explained, or only by inference:
 - Two SMB sessions were lost when their address's home was paused, probably after the yield of a failback. One lock request without an interim answer was
   overtaken after 0.38 s, beside two unfenced nodes on the saturated host.
 - **A later run at ae3d7922 lost 75 durable and persistent handles.** A node was killed 68 ms after it had rejoined, during the failback of their address.
-  Eighteen directed trials did not repeat that, so it is unknown whether the speed work caused it. With the later runs there were 34, with 10.6 million
+  Eighteen directed trials did not repeat that. A sweep has since [traced it to the speed work](bugs/failback-crash-loses-restored-handles.md). With the later runs there were 34, with 10.6 million
   operations and 1,498 faults. The seven at ae3d7922 had no double grant, stale read or lost data.
 
 Not run: kernel clients, NFS, multichannel, more than nine nodes, direct changes on the storage, revoked permissions, and a load that saturates the nodes.

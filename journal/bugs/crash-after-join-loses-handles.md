@@ -11,7 +11,8 @@ validates the guards that the substitutes report.
 
 **Cost.** A moved backup is sent twice, the first time without a pause. That is about one handle in N, for N nodes.
 
-**Limit.** A handle that is opened or changed before the commit has only the new master's backup. That remains [open](durable-handle-lost-in-crash.md): of handles that changed a lock six times a second, one in six was lost
-in a crash 0.2 s after a link's recovery.
+**A second report.** A handle that was opened or changed before the commit had only the new master's backup: of handles that changed a lock six times a second, one in six was lost
+in a crash 0.2 s after a link's recovery. Until the commit, each change now also goes to the following nodes in rank, up to the first whose counter has not changed since the last
+commit. Those copies name no anchor, so their guards need the master's validation as before. It costs those handles one more message per change, for the few milliseconds of a join.
 
 **Test.** `RelocationTest`.

@@ -12,12 +12,10 @@ operation at the new master, which gets no such guard.
 A guard keeps its caching after the lease's adoption, marked with the caching entry. The old master keeps a consumed guard for 5 s, marked with
 the open, and reports it if the bucket moves. Until the requester has the answer, its entries exclude each conflict.
 
-**Limits.** The reported guard is not enforced, because the handle may have released its locks since: a conflicting request that overtakes
-the repetition still ends even a persistent handle. A master that fails reports nothing. It needs cluster version 5. The Spin models lack these rules.
+**A second report.** At first the reported guard was not enforced, because the handle may have released its locks since. An independent tester (a model) showed
+that a waiter then got 16 of 6,000 persistent locks whose restorations ran beside a join. Enforcing it always would refuse requests for up to 5 s after its handle's close.
+A requester's unanswered operations precede its marker, so the new master knows whether the restoration is repeated before it serves. It enforces the guard exactly then.
 
-**Test.** `RestorationTest.HandlesAreRestoredWhileTheirNodeRejoins`, which counts the repetitions of both steps.
+**Limits.** A master that fails reports nothing. The fix needs cluster version 5.
 
-**Open.** An independent tester (a model) reproduced the first limit: a waiter got 16 of 6,000 persistent locks whose restorations ran beside a join. No lock had two holders.
-With an enforced guard it got none, but that guard would refuse requests for up to 5 s after its handle's close.
-
-**Expected failure.** `RestorationTest.PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins`.
+**Tests.** `RestorationTest.HandlesAreRestoredWhileTheirNodeRejoins`, which counts the repetitions of both steps, and `PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins`.

@@ -91,6 +91,8 @@ class LocationMaster {
   bool IsServing(const RecordKey& key) const;
   // Returns true if this node has ended a claim on a range, and the release awaits the takeover.
   bool HasDeferredRelease(const RecordKey& key) const;
+  // Returns true if the adoption that creates the open `id` has arrived, and is not executed yet.
+  bool HasPendingAdoption(const RecordKey& key, locking::EntryId id) const;
 
   bool HasBound(const RecordKey& key) const;
   // Every node has the bounds, so this also answers for a key of another master.

@@ -56,6 +56,16 @@ std::vector<NodeId> OrphanGuards::ListBackupNodes(const RecordKey& key, NodeId n
   return buckets_.ListSuccessors(key, node, max_count);
 }
 
+std::vector<NodeId> OrphanGuards::ListFirstBackupNodes(const RecordKey& key, NodeId node) const {
+  if (is_committed_) return ListBackupNodes(key, node, 1);
+  std::vector<NodeId> nodes = ListBackupNodes(key, node, 1 + kHolderCount);
+  const auto last = std::ranges::find_if(nodes, [this](NodeId each) {
+    return buckets_.GetPresence().GetCounter(each) == committed_presence_.GetCounter(each);
+  });
+  if (last != nodes.end()) nodes.erase(std::next(last), nodes.end());
+  return nodes;
+}
+
 bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard, const BackupLinks& links) {
   // This node serves nothing before the reports, so the other copies stay valid.
   if (change_->awaits_backups) return false;
@@ -251,7 +261,6 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   return result;
 }
 
-// It is not enforced, because its handle can have released its locks by the time of the move.
 void OrphanGuards::RetainRestoredGuard(const RecordKey& key, const OrphanGuard& guard,
                                        locking::EntryId open_id) {
   if (!buckets_.CanValidateGuards()) return;
@@ -261,6 +270,7 @@ void OrphanGuards::RetainRestoredGuard(const RecordKey& key, const OrphanGuard& 
   restored_guards_.emplace_back(key, OrphanGuard{.id = guard.id,
                                                  .mode = guard.mode,
                                                  .locks = guard.locks,
+                                                 .enforcement_end = guard.enforcement_end,
                                                  .expiry_time = now + kRepetitionTimeout,
                                                  .restored_open_id = open_id});
 }
@@ -272,6 +282,18 @@ void OrphanGuards::PrepareWaiter(const RecordKey& key, const locking::RangeReque
   for (Entry* entry : ListGuardsWithLocks(file->second)) {
     if (!entry->is_enforced && OrphanExclusion{.locks = entry->locks}.HasConflict(scope))
       WithdrawCopies(key, *entry);
+  }
+}
+
+void OrphanGuards::EnforceRepeatedRestorations() {
+  const Time now = environment_.scheduler.GetTime();
+  for (auto& [key, entries] : files_) {
+    for (auto& [id, entry] : entries) {
+      if (entry.restored_open_id != locking::EntryId{} && now < entry.enforcement_end &&
+          location_master_.HasPendingAdoption(key, entry.restored_open_id)) {
+        EnforceGuard(key, id, entry.enforcement_end);
+      }
+    }
   }
 }
 
@@ -305,6 +327,7 @@ void OrphanGuards::ExamineRecords() {
 }
 
 void OrphanGuards::HandleCommit() {
+  committed_presence_ = buckets_.GetPresence();
   if (!std::exchange(is_committed_, true) && handle_change_) handle_change_({});
 }
 
@@ -424,7 +447,7 @@ void OrphanGuards::MergeGuard(NodeId sender, const RecordKey& key, OrphanGuard g
   reported.is_provisional = true;
   const OrphanGuard arrived = reported;
   InsertGuard(key, std::move(reported));
-  if (handle_arrival_ && !arrived.backup.empty()) handle_arrival_(arrived);
+  if (handle_arrival_) handle_arrival_(arrived);
 }
 
 void OrphanGuards::HandleProgress() {
@@ -454,7 +477,8 @@ void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
   CountBulkStep();
   const std::uint64_t id = entry.id;
   if (FindEntry(key, id) != nullptr) RemoveGuard(key, id);
-  entry.is_enforced = environment_.scheduler.GetTime() < entry.enforcement_end;
+  entry.is_enforced = entry.restored_open_id == locking::EntryId{} &&
+                      environment_.scheduler.GetTime() < entry.enforcement_end;
   ScheduleExpiry(entry.is_enforced ? entry.enforcement_end : entry.expiry_time);
   AddBarriers(key, entry);
   if (!entry.holders.empty() && HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);

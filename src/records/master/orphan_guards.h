@@ -58,13 +58,16 @@ class OrphanGuards {
   // Returns the key's location master after the death of `node`, and after further ones.
   std::vector<NodeId> ListBackupNodes(const RecordKey& key, NodeId node,
                                       std::size_t max_count) const;
+  // Returns the first of those, followed by its *substitutes*: the nodes that report the guard if
+  // it has joined or returned since the last commit, and is not active yet at the death.
+  std::vector<NodeId> ListFirstBackupNodes(const RecordKey& key, NodeId node) const;
   // Returns false from a move of buckets until every master has all markers.
   bool IsCommitted() const { return is_committed_; }
   bool IsPresent(NodeId node) const { return buckets_.IsPresent(node); }
   // `handler` runs whenever those may have changed, and before any operation that the deaths of
   // `dead_nodes` have released.
   void SetChangeHandler(ChangeHandler handler) { handle_change_ = std::move(handler); }
-  // `handler` runs for each guard or copy with a backup that another node has sent.
+  // `handler` runs for each guard or copy that another node has sent.
   void SetArrivalHandler(ArrivalHandler handler) { handle_arrival_ = std::move(handler); }
   // Returns false if another master may have served the record since the death. Must be called by
   // the ChangeHandler.
@@ -91,6 +94,9 @@ class OrphanGuards {
                                                           const wire::Operation& operation);
   // Precedes the insertion of a waiter of a takeover into its record.
   void PrepareWaiter(const RecordKey& key, const locking::RangeRequest& waiter);
+  // Precedes the service of a takeover. The guard of a restored handle is enforced again only if
+  // its restoration is being repeated, because the handle can otherwise have released its locks.
+  void EnforceRepeatedRestorations();
   // For a record that turns out to be at another node.
   void RemoveGuards(const RecordKey& key);
 
@@ -183,6 +189,7 @@ class OrphanGuards {
   const BucketMap::Change* change_ = nullptr;  // During `handle_change_`.
   std::map<RecordKey, Entries> files_;         // Of this node's buckets.
   bool is_committed_ = true;
+  Presence committed_presence_;
   GuardCopies copies_;
   // By expiry time. While their requester awaits its answer, its entries exclude each conflict.
   std::deque<std::pair<RecordKey, OrphanGuard>> restored_guards_;

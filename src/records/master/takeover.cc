@@ -230,6 +230,7 @@ void LocationMaster::ServeTakeover(Epoch epoch, std::vector<NodeId> omitted_node
   Takeover& takeover = takeovers_.at(epoch);
   takeover.omitted_nodes = std::move(omitted_nodes);
   takeover.unbounded_nodes = std::move(unbounded_nodes);
+  guards_.EnforceRepeatedRestorations();
   for (auto& [key, contents] : takeover.yielded_claims.TakeDecidedClaims(*takeover.omitted_nodes)) {
     MergeClaims(key, std::move(contents));
   }
@@ -286,6 +287,30 @@ bool LocationMaster::HasDeferredRelease(const RecordKey& key) const {
            const auto* pending = std::get_if<PendingOperation>(&work);
            return pending != nullptr && pending->operation.has_release();
          });
+}
+
+bool LocationMaster::HasPendingAdoption(const RecordKey& key, locking::EntryId id) const {
+  const auto is_adoption = [id](const wire::Operation& operation) {
+    return operation.adopt().open().id() == ToInteger(id);
+  };
+  const auto has_adoption = [&](const RemoteBatch& batch) {
+    return std::ranges::any_of(batch.request.operations(), is_adoption);
+  };
+  if (const auto items = deferred_work_.find(key); items != deferred_work_.end()) {
+    for (const DeferredWork& work : items->second) {
+      const auto* batch = std::get_if<RemoteBatch>(&work);
+      if (batch ? has_adoption(*batch) : is_adoption(std::get<PendingOperation>(work).operation))
+        return true;
+    }
+  }
+  if (const auto operations = suspended_.find(key); operations != suspended_.end()) {
+    for (const SuspendedOperations::Entry& entry : operations->second.GetEntries()) {
+      if (is_adoption(entry.pending.operation)) return true;
+    }
+  }
+  return std::ranges::any_of(inactive_batches_, [&](const auto& item) {
+    return item.first == key && has_adoption(item.second);
+  });
 }
 
 const LocationMaster::Takeover* LocationMaster::FindTakeover(const RecordKey& key) const {

@@ -43,21 +43,30 @@ void UpdateLeaseFlags(const DurableHandle& handle, bool has_caching) {
 }  // namespace
 
 void BackupSender::Store(DurableHandle& handle) {
-  if (SendFirstCopy(handle)) ScheduleBatch(handle.backup_nodes.front());
+  if (!SendFirstCopy(handle)) return;
+  for (const NodeId node : handle.backup_nodes) {
+    ScheduleBatch(node);
+    if (!handle.has_substitute_backups) break;
+  }
 }
 
 bool BackupSender::SendFirstCopy(DurableHandle& handle) {
   if (!CanStore(handle)) return false;
-  std::vector<NodeId> nodes = ListBackupNodes(handle, 1);
+  std::vector<NodeId> nodes = files_.GetLockService().GetOrphanGuards().ListFirstBackupNodes(
+      handle.claim->file->key, environment_.self.id);
   if (nodes.empty()) return false;
+  const bool has_substitutes = nodes.size() > 1;
   // An anchor's removal would take a further round trip, and its replacement does not.
   if (!handle.anchors.empty() && handle.anchors.front() == nodes.front() &&
       !HasOutdatedAnchor(handle)) {
-    nodes = handle.anchors;
+    for (const NodeId anchor : handle.anchors) {
+      if (std::ranges::count(nodes, anchor) == 0) nodes.push_back(anchor);
+    }
   }
   for (const NodeId node : nodes) std::erase(handle.backup_nodes, node);
   RemoveCopies(handle);
   AddCopies(handle, nodes);
+  handle.has_substitute_backups = has_substitutes;
   ScheduleReplication(handle);
   return true;
 }

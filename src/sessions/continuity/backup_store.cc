@@ -1,5 +1,7 @@
 #include "sessions/continuity/backup_store.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "base/check.h"
 #include "base/progress.h"
 #include "base/wire_structure.h"
@@ -39,7 +41,11 @@ Time GetEnforcementEnd(const HandleSet& set, Time message_time, Time now) {
 BackupStore::BackupStore(Environment environment, records::OrphanGuards& guards)
     : environment_(environment), guards_(guards) {
   guards.SetArrivalHandler([this](const records::OrphanGuard& guard) {
-    InsertOrphan({ParseBackup(guard.backup), guard.enforcement_end, guard.expiry_time});
+    if (!guard.backup.empty())
+      return InsertOrphan({ParseBackup(guard.backup), guard.enforcement_end, guard.expiry_time});
+    // That is the guard of a move, which must not validate the orphan of an earlier death.
+    const auto orphan = orphans_.find(HandleId{guard.id});
+    if (orphan != orphans_.end() && !orphan->second.source) EraseOrphan(orphan);
   });
 }
 
@@ -108,11 +114,14 @@ void BackupStore::HandleEvictions(std::span<const Member> evicted_members) {
 }
 
 void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
+  // `orphans_` can also have a handle from an earlier death, after which it was restored.
+  boost::unordered_flat_set<HandleId> orphaned_ids;
   for (const NodeId node : dead_nodes) {
     const auto origin = origins_.extract(node);
     if (!origin) continue;
     for (auto& [id, backup] : origin.mapped().backups) {
       AddOrphan(backup, origin.mapped().message_time, std::nullopt);
+      orphaned_ids.insert(id);
       EndReplay(backup);
     }
   }
@@ -121,7 +130,7 @@ void BackupStore::HandleDeadNodes(std::span<const NodeId> dead_nodes) {
       if (std::ranges::count(dead_nodes, entry.second.destination) == 0) return false;
       if (auto backup = origin.backups.find(entry.first); backup != origin.backups.end()) {
         // The source is about to withdraw its copy if the destination has stored its own.
-        if (!orphans_.contains(entry.first))
+        if (!orphaned_ids.contains(entry.first))
           AddOrphan(backup->second, entry.second.start_time, source);
         EndReplay(backup->second);
         origin.backups.erase(backup);
@@ -201,13 +210,18 @@ const BackupStore::Orphan* BackupStore::FindOrphan(HandleId id) {
 }
 
 void BackupStore::RemoveOrphan(HandleId id) {
-  const auto orphan = orphans_.extract(id);
-  if (!orphan) return;
-  const HandleSet& set = orphan.mapped().set;
-  guards_.RemoveGuard(GetFileKey(set), ToInteger(id));
+  const auto orphan = orphans_.find(id);
+  if (orphan == orphans_.end()) return;
+  guards_.RemoveGuard(GetFileKey(orphan->second.set), ToInteger(id));
+  EraseOrphan(orphan);
+}
+
+void BackupStore::EraseOrphan(std::map<HandleId, Orphan>::iterator orphan) {
+  const HandleSet& set = orphan->second.set;
   orphans_by_create_.erase(set.handles(0).durability().create_id());
-  orphans_by_lease_.erase({set.lease().key(), id});
+  orphans_by_lease_.erase({set.lease().key(), orphan->first});
   if (!set.handles(0).durability().application_instance_id().empty()) ++removed_instance_count_;
+  orphans_.erase(orphan);
 }
 
 void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected) {

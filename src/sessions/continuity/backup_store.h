@@ -83,6 +83,7 @@ class BackupStore {
   void EndReplay(Backup& backup);
   void AddOrphan(const Backup& backup, Time message_time, std::optional<NodeId> source);
   void InsertOrphan(Orphan orphan);
+  void EraseOrphan(std::map<HandleId, Orphan>::iterator orphan);  // Leaves its guard.
   // Returns null, and removes the orphan, if its guard has ended.
   const Orphan* FindOrphan(HandleId id);
   void AwaitReconnection(const HandleSet& set);

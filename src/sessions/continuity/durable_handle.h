@@ -112,7 +112,7 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   std::vector<NodeId> backup_nodes;    // Those that have been sent its latest copy, by rank.
   std::vector<NodeId> outdated_nodes;  // Those that have not confirmed the removal of theirs.
   std::uint32_t backup_version = 0;
-  // All but the first of `backup_nodes` have their copies from before that one joined or returned.
+  // The first of `backup_nodes` has just joined or returned, and the others are its substitutes.
   bool has_substitute_backups = false;
   // The nodes on whose copies later ones rely, in that order. Each keeps its copy, even an outdated
   // one, until the later ones are gone.

@@ -40,6 +40,6 @@ godwit_add_executable(godwit-sim
   DEPENDS godwit::cluster_simulation CLI11::CLI11 absl::time)
 
 godwit_add_test(cluster_simulation
-  SOURCES crashed_handle_test.cc durable_handle_test.cc handover_test.cc
+  SOURCES crashed_handle_test.cc durable_handle_test.cc failback_test.cc handover_test.cc
     lease_confirmation_test.cc lock_history_test.cc maintenance_test.cc moved_end_test.cc run_test.cc
   DEPENDS godwit::cluster_simulation)

@@ -895,7 +895,6 @@ TEST_F(RestorationTest, RestoredHandleIsNotCountedAsLostAfterAJoin) {
   EXPECT_EQ(cluster->GetCount("durable.lost.conflict"), 0);
 }
 
-// An expected failure; see journal/bugs/join-during-restoration-loses-handle.md.
 TEST_F(RestorationTest, PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins) {
   const LockElement waiting_lock{{0, 1}, LockElement::kExclusive};
   sessions::SessionPointer standby;
@@ -938,8 +937,7 @@ TEST_F(RestorationTest, PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins)
     for (std::size_t index = 0; index < files.size(); ++index)
       EXPECT_NE(files[index].GetResult().has_value(), waiters[index].IsReady());
   }
-  RecordProperty("granted_count", static_cast<int>(granted_count));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(granted_count, 0), "granted_count");
+  EXPECT_EQ(granted_count, 0);
 }
 
 // The owner locks its documents while kSilentNode has a backup without the lock of some.
@@ -1081,7 +1079,6 @@ TEST_P(RelocationTest, HandlesSurviveIfTheReturnedMasterIsNotActive) {
   EXPECT_EQ(CountRestoredHandles(), kDocumentCount);
 }
 
-// An expected failure; see journal/bugs/durable-handle-lost-in-crash.md.
 TEST_P(RelocationTest, HandlesSurviveAChangeAndACrashDuringAReturn) {
   StartReturn(NodeId{3});
   const sessions::SessionPointer session = owner;
@@ -1096,8 +1093,7 @@ TEST_P(RelocationTest, HandlesSurviveAChangeAndACrashDuringAReturn) {
   const auto lost_count = std::ranges::count_if(documents, [this](const Document& document) {
     return Reconnect(document) != Status::kSuccess;
   });
-  RecordProperty("lost_count", static_cast<int>(lost_count));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+  EXPECT_EQ(lost_count, 0);
 }
 
 TEST_P(RelocationTest, HandlesSurviveACrashAtAnyTimeAfterAJoin) {

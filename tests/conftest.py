@@ -22,6 +22,7 @@ sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
 # The errors of subprocesses, futures and sockets, of pytest-timeout, and of wait_until.
 TIMEOUT_PATTERN = re.compile(r"[\w.]*Timeout\w*\b|Failed: Timeout|AssertionError: timeout=")
+DEADLOCK_PREFIX = "not tested, because Ceph has deadlocked: "
 
 
 def pytest_configure():
@@ -41,7 +42,25 @@ def pytest_runtest_makereport(item, call):
     time.sleep(MAX_REQUEST_AGE)
     if deadlock := ceph.find_deadlock():
         report.outcome = "skipped"
-        report.longrepr = (str(item.path), item.location[1], deadlock)
+        report.longrepr = (str(item.path), item.location[1], DEADLOCK_PREFIX + deadlock)
+
+
+def list_deadlock_skips(config):
+    reporter = config.pluginmanager.get_plugin("terminalreporter")
+    return [report.nodeid for report in (reporter.stats.get("skipped", ()) if reporter else ())
+            if DEADLOCK_PREFIX in str(report.longrepr)]
+
+
+def pytest_sessionfinish(session):
+    """A deadlock outlasts its test, and so could hide the timeouts of later ones."""
+    if len(list_deadlock_skips(session.config)) > 1:
+        session.exitstatus = pytest.ExitCode.TESTS_FAILED
+
+
+def pytest_terminal_summary(terminalreporter, config):
+    if test_ids := list_deadlock_skips(config):
+        terminalreporter.section("Ceph has deadlocked; more than one skip fails the run", red=True)
+        terminalreporter.write_line("\n".join(test_ids))
 
 
 @pytest.fixture(scope="session")

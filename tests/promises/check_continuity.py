@@ -6,8 +6,8 @@
   saver       A private document never becomes readable in a save of several steps.
   locker      A stop without --force releases no lock, even of a handle that is not durable.
   editor      A durable handle's share mode and lock stay in force through a reset or planned stop,
-              and a persistent handle's through one node's failure too. That ends no other durable
-              handle that nobody has needed.
+              and a persistent handle's through failures too. Those end no other durable handle
+              that nobody has needed.
 
 With --moves, SMB clients use the public addresses, and only a failure may end their sessions. These
 roles then replace the last two:
@@ -38,7 +38,8 @@ loses some, and replays their requests. It adds a role:
 The episode `join` adds a node, and kills another beside that.
 
 Run it like check_promises.py, whose clients, faults and exit status it shares. Each run also shows
-by mutated histories that its rules can fail. Apart from the above, only a hang of 60 s is late.
+by mutated histories that its rules can fail. A request that waits for no other client's grant must
+be answered within 15 s of its transmission or of the latest failure.
 """
 
 import argparse
@@ -69,6 +70,7 @@ import failover_checker
 import failover_load
 import move_checker
 import move_load
+from handle_survival import REPLICATION_DELAY
 from promise_cluster import wait_until
 
 sys.path += ["tests", "tests/integration", "tests/storage"]
@@ -132,14 +134,14 @@ class ContinuityFaultInjector(promise_cluster.FaultInjector):
         time.sleep(max(0, self.cluster.faults[-1].start + 17 - time.monotonic()))
 
     def inject_successive_kills(self, first, second, *_):
-        time.sleep(failover_checker.REPLICATION_DELAY + 2)
+        time.sleep(REPLICATION_DELAY + 2)
         self.kill_node(first, "successive kill")
         self.sleep_between(0, 4)
         self.kill_node(second, "successive kill")
         self.sleep_between(2, 6)
 
     def inject_triple_kill(self, *nodes):
-        time.sleep(failover_checker.REPLICATION_DELAY + 2)
+        time.sleep(REPLICATION_DELAY + 2)
         self.cluster.record_fault("kill of three nodes", nodes[:3])
         for wait in (False, True):
             for node in nodes[:3]:
@@ -206,6 +208,8 @@ def parse_arguments():
     parser.add_argument("--duration", type=float, default=140, help="seconds of fault injection")
     parser.add_argument("--fencing", choices=["process", "command", "resume"], default="process")
     parser.add_argument("--episodes", nargs="+", help="those of check_promises.py, and more")
+    parser.add_argument("--once", action="store_true",
+                        help="runs each episode once, in order, and omits the mutations")
     parser.add_argument("--fuse", action="store_true",
                         help="gives each node a mount that blocks calls, and a fence agent")
     parser.add_argument("--cephfs", action="store_true", help="gives each node a ceph-fuse mount")
@@ -234,7 +238,8 @@ def prepare_share(cluster, roles, arguments):
         run_cli("user", "add", user, input=continuity_load.PASSWORD)
         run_cli("share", "access", "data", user, "write")
     run_cli("acl", "set", "data", "allow:Everyone:full")
-    run_cli("share", "set", "data", "--continuously-available", "yes")
+    if not arguments.moves or arguments.channels:  # The other loads have no persistent handle.
+        run_cli("share", "set", "data", "--continuously-available", "yes")
     if arguments.failover:  # An expiry would hide a missing break of a directory lease.
         run_cli("share", "set", "data", "--max-cache-age", 60)
     if arguments.attributes:
@@ -256,8 +261,9 @@ def inject_faults(cluster, arguments):
                      else MOVE_EPISODES if arguments.moves or arguments.attributes
                      else DEFAULT_EPISODES)
     names = arguments.episodes or default_names + (FUSE_EPISODES if arguments.fuse else [])
-    deadline, schedule = time.monotonic() + arguments.duration, []
-    while time.monotonic() < deadline:
+    deadline = 0 if arguments.once else time.monotonic() + arguments.duration
+    schedule = names[::-1] if arguments.once else []
+    while time.monotonic() < deadline or arguments.once and schedule:
         time.sleep(generator.uniform(1.5, 3))
         schedule = schedule or generator.sample(names, len(names))
         name, start = schedule.pop(), time.monotonic()
@@ -352,8 +358,7 @@ def record_history(arguments, directory):
             print("moves outside all faults:", sum(
                 not any(fault.start <= move_time <= fault.end + 1 for fault in cluster.faults)
                 for move_time, _, _ in cluster.list_log_events("(handed SMB connections) over")))
-            cluster.record_moves()
-            cluster.record_suspicions()
+        cluster.record_log_events().assign_hosts(load.sessions)
         if arguments.channels:
             channel_checker.mark_losses_in_moves(load.sessions, cluster)
         failures += list_unplanned_exits(cluster)
@@ -377,12 +382,15 @@ def main():
         record_history(arguments, directory)
     faults, stored_files, failures = pickle.loads((directory / "run.pickle").read_bytes())
     sessions, operations = pickle.loads((directory / "0.history").read_bytes())
+    for session in sessions:
+        session.has_crashed = session.lost and move_checker.has_failed_host(session, faults)
     checker = (failover_checker if arguments.failover
                else attribute_checker if arguments.attributes
                else move_checker if arguments.moves else continuity_checker)
     mutations = checker.MUTATIONS + (
         [continuity_checker.RECYCLE_BIN_MUTATION] if arguments.recycle_bin else [])
     mutations += channel_checker.MUTATIONS if arguments.channels else []
+    mutations = [] if arguments.once else mutations  # A short run can lack a suitable history.
     report, undetected_rules = continuity_checker.check_history(
         operations, stored_files, faults, checker.CHECKS_BY_ROLE | channel_checker.CHECKS_BY_ROLE,
         mutations)

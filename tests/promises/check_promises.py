@@ -153,8 +153,7 @@ def record_history(arguments, directory):
             if process.exitcode != 0:
                 raise RuntimeError(f"a load process has exitcode={process.exitcode}; expected 0")
         counters = cluster.sample_counters()
-        cluster.record_false_suspicions()
-        cluster.record_held_addresses()
+        placements = cluster.record_log_events()
         if not failures:
             promise_load.record_final_values(cluster.config_path, directory / "final.history")
             failures += promise_load.check_movable_names(cluster.data_directory)
@@ -167,7 +166,7 @@ def record_history(arguments, directory):
     if storage:
         promise_cluster.run_command("umount", storage)
     (directory / "run.pickle").write_bytes(
-        pickle.dumps((cluster.faults, counters, failures, time.monotonic()))
+        pickle.dumps((cluster.faults, placements, counters, failures, time.monotonic()))
     )
 
 
@@ -185,7 +184,7 @@ def check_one_mutation(index):
 
 def check_history(arguments, directory):
     gc.disable()
-    history.faults, counters, failures, history.end_time = pickle.loads(
+    history.faults, placements, counters, failures, history.end_time = pickle.loads(
         (directory / "run.pickle").read_bytes()
     )
     sessions, operations = [], []
@@ -199,6 +198,7 @@ def check_history(arguments, directory):
 
     report = promise_checker.Report()
     report.violations += failures
+    placements.assign_hosts(sessions)
     promise_checker.bound_sessions(sessions, history.faults, report)
     targets = sorted(
         history.operations_by_target, key=lambda each: -len(history.operations_by_target[each])
@@ -210,7 +210,7 @@ def check_history(arguments, directory):
         detections = pool.map(check_one_mutation, mutation_indexes, 1)
     detections.append(
         promise_mutations.detect_removed_faults(sessions)
-        and promise_mutations.detect_removed_addresses(sessions, history.faults)
+        and promise_mutations.detect_removed_hosts(sessions, history.faults)
     )
 
     def print_counts(title, values):

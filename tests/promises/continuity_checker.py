@@ -4,8 +4,9 @@ operations of one round in the order of their transmission, and that round's sto
 import collections
 
 from continuity_load import CELL_COUNT, CELL_SIZE, VALUE_SIZE
-from office_checker import BACKUP_DELAY, ENFORCEMENT_PERIOD, GRACE_PERIOD, HANDLE_CACHING
-from promise_checker import INFINITY, REACTION_TIME, Report
+from handle_survival import BACKUP_DELAY, explain_failure, explain_timeout
+from office_checker import HANDLE_CACHING
+from promise_checker import INFINITY, REACTION_TIME, RELEASE_DEADLINE, Report
 from promise_mutations import apply_mutation
 
 SAVE_WINDOW = 90.0  # docs/permissions.md
@@ -112,23 +113,22 @@ def check_saves(operations, files, faults, report):
             report.counts[f"probes of a private document with {probe.status}"] += 1
 
 
+def list_faults_since_use(reconnection, faults):
+    return [fault for fault in faults if fault.start <= reconnection.answered
+            and reconnection.reconnects.session.last_alive <= fault.end]
+
+
 def classify_disconnection(reconnection, operations, faults):
     """Returns the most severe event between the last use of a handle and its reconnection. A node's
     failure counts if the handle can have been there, as on any node after a drain."""
     session = reconnection.reconnects.session
-    concurrent = [
-        fault for fault in faults
-        if fault.start <= reconnection.answered and session.last_alive <= fault.end]
+    concurrent = list_faults_since_use(reconnection, faults)
     node_ids = {session.node_id} | {
         each.session.node_id for each in operations if each.reconnects is reconnection.reconnects}
     is_drained = any(node_ids & set(fault.smb_node_ids) for fault in concurrent)
-    if any(is_drained or node_id in node_ids
-           for fault in concurrent for node_id in fault.lethal_node_ids):
-        is_single = len(concurrent) == len(concurrent[0].lethal_node_ids) == 1
-        is_prompt = reconnection.answered < session.last_alive + ENFORCEMENT_PERIOD
-        return "single failure" if is_single and is_prompt else "failure"
-    if reconnection.sent > (session.lost or session.last_alive) + GRACE_PERIOD:
-        return "late reconnection"
+    failed_ids = {node_id for fault in concurrent for node_id in fault.lethal_node_ids}
+    if failed_ids & node_ids or failed_ids and is_drained:
+        return "single failure" if len(failed_ids) == 1 else "multiple failure"
     return "reset" if session.loss_reason == "reset by the client" else "planned stop"
 
 
@@ -144,13 +144,24 @@ def is_closed_by_first_break(reconnection, operations):
                     for each in opens))
 
 
-def may_end_in_failure(reconnection, operations):
-    """A handle that is not persistent needs its backup, and yields to another client's open."""
+def explain_refusal(reconnection, event, operations, faults):
+    """Returns the rule that allows the refusal, or None. `event` is of classify_disconnection."""
     handle = reconnection.reconnects
-    start = handle.session.last_alive - BACKUP_DELAY
-    return not handle.is_persistent and (handle.answered > start or any(
-        hasattr(each, "is_conflicting") and each.sent < reconnection.answered
-        and (each.answered or INFINITY) > start for each in operations))
+    start = handle.session.last_alive
+    colleagues = [each for each in operations
+                  if hasattr(each, "is_conflicting") and each.sent < reconnection.answered]
+    has_conflict = any((each.answered or INFINITY) > start - BACKUP_DELAY for each in colleagues)
+    loss_time = handle.session.lost or start
+    if explain_timeout(handle, loss_time, reconnection.sent, has_conflict, False):
+        return "timeout"
+    if event == "reset" and is_closed_by_first_break(reconnection, operations):
+        return "first break"
+    if "failure" not in event:
+        return None
+    first_break_time = colleagues[0].sent if colleagues and colleagues[0].sent < start else 0
+    return explain_failure(
+        [reconnection], faults, list_faults_since_use(reconnection, faults), handle.answered,
+        first_break_time, has_conflict)
 
 
 def check_durable_handles(operations, files, faults, report):
@@ -176,12 +187,10 @@ def check_durable_handles(operations, files, faults, report):
         cause = classify_disconnection(each, own, faults)
         kind = f"persistent {guard}" if each.is_persistent else guard
         report.counts[f"reconnections of a {kind} after a {cause} with {each.status}"] += 1
-        if each.status == "SUCCESS" or cause not in ("reset", "planned stop", "single failure"):
+        if each.status == "SUCCESS":
             continue
-        if cause == "single failure" and may_end_in_failure(each, operations):
-            report.counts["handles that another client needed after a failure"] += 1
-        elif cause == "reset" and is_closed_by_first_break(each, operations):
-            report.counts["unlocked handles that their first break closed after a reset"] += 1
+        if rule := explain_refusal(each, cause, operations, faults):
+            report.counts[f"handles lost in a {cause}: {rule}"] += 1
         else:
             report.add_violation(f"handle_lost_in_{cause.replace(' ', '_')}", each.reconnects, each)
     for each in conflicts:
@@ -216,9 +225,22 @@ CHECKS_BY_ROLE = {
     "saver": check_saves, "locker": check_stops, "editor": check_durable_handles}
 
 
+def is_answer_late(operation, faults):
+    """P3 limits each wait for a dead node. A request can also wait for its colleague's grant."""
+    if not operation.answered or operation.timeout or hasattr(operation, "is_conflicting") or (
+            operation.answered <= operation.sent + RELEASE_DEADLINE):
+        return False
+    return operation.answered > RELEASE_DEADLINE + max([operation.sent] + [
+        fault.end if fault.suspends_deadline else fault.start for fault in faults
+        if fault.start < operation.answered and (fault.lethal_node_ids or fault.suspends_deadline)])
+
+
 def check_round(target, operations, files, faults, checks_by_role):
     report = Report()
     for each in operations:
+        # A replayer's request can wait for a disconnected handle, and has a deadline of its own.
+        if not target.startswith("replayer") and is_answer_late(each, faults):
+            report.add_violation("late_answer", each)
         if each.status == "RETRY" and any(
                 fault.start <= each.answered and each.sent <= fault.end + REACTION_TIME
                 for fault in faults):
@@ -262,6 +284,8 @@ MUTATIONS = [
     ("append_lost_or_repeated", "appender", change_stored_data(lambda data: data * 2)),
     ("append_out_of_order", "appender",
      change_stored_data(lambda data: data[VALUE_SIZE:] + data[:VALUE_SIZE])),
+    ("late_answer", "remover", lambda operations, files: [
+        ([(operations[0], {"sent": operations[0].sent - 16})], files)]),
     ("name_change_lost", "remover", store_initial_state("rename")),
     ("name_change_lost", "remover", store_initial_state("set_info")),
     ("name_change_lost", "remover", lambda operations, files: [([], {})]),

@@ -100,6 +100,7 @@ class ContinuityLoad:
         host = (promise_cluster.get_public_host(address_index) if is_public
                 else promise_cluster.get_node_host(node_id))
         record = SessionRecord(name, protocol, node_id, is_public)
+        record.address_index = address_index
         session_class = self.smb_session_class if protocol == "smb" else ContinuityNativeSession
         session = session_class(self.contexts[user], record)
         session.previous_session_id = previous_session.session_id if previous_session else 0

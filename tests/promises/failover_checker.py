@@ -1,17 +1,20 @@
 """Rules and mutations for failover_load.py, in the form of continuity_checker.py."""
 
+import re
+
 import move_checker
 from continuity_checker import UNKNOWN_OUTCOMES, change_each
 from failover_load import MAX_STALE_USE_COUNT
-from office_checker import BACKUP_DELAY, ENFORCEMENT_PERIOD, GRACE_PERIOD, WRITE_CACHING
+from handle_survival import ENFORCEMENT_PERIOD, explain_failure, explain_timeout
+from office_checker import WRITE_CACHING
 from promise_checker import INFINITY, RELEASE_DEADLINE
 
-# Only some links fail in these, and docs/smb-caching.md lets a directory's break wait for that.
+# Only some links fail in these. By the known issue directory-lease-breaks-late, a directory's break
+# then waits for their repair or for an eviction.
 LINK_FAULT_NAMES = ("partial partition", "one-way partition", "dead record link")
-# A handle survives so many simultaneous failures once it, and the cluster, have not changed for
-# 3 s. The rest of this time is for its lock, a colleague's first break, and the messages.
-MAX_FAILED_NODE_COUNT = 3
-REPLICATION_DELAY = 5
+# Only beside a silent node or a lossy link can a break be up to MAX_STALE_USE_COUNT uses late.
+SILENCE_PATTERN = re.compile("pause|partition|silent|suspicion|packet loss|link|resets")
+MAX_PROMPT_USE_COUNT = 5
 
 
 def get_close_time(handle):
@@ -90,14 +93,19 @@ def check_directory_leases(operations, files, faults, report):
             continue
         use_count = sum(time > change.answered for time in listing.use_times)
         excused_count = sum(
-            fault.start <= time <= fault.end for fault in faults if fault.name in LINK_FAULT_NAMES
+            fault.start <= time <= min(fault.end, fault.eviction_time)
+            for fault in faults if fault.name in LINK_FAULT_NAMES
             for time in listing.use_times if time > change.answered)
-        if use_count - excused_count > MAX_STALE_USE_COUNT:
+        has_silence = any(
+            SILENCE_PATTERN.search(fault.name) and fault.start <= listing.use_times[-1] + 1
+            and change.sent <= fault.end + 1 for fault in faults)
+        if use_count - excused_count > (
+                MAX_STALE_USE_COUNT if has_silence else MAX_PROMPT_USE_COUNT):
             report.add_violation("directory_lease_not_broken", change, listing.handle, listing)
         elif use_count > MAX_STALE_USE_COUNT:
             report.counts["directory breaks over 2 s late beside a failed link"] += 1
         elif break_time:
-            delay = "under 0.3 s" if use_count <= 3 else "up to 2 s"
+            delay = "under 0.3 s" if use_count <= 3 else f"{use_count / 10} s"
             report.counts[f"directory breaks {delay} after the answer"] += 1
 
 
@@ -112,35 +120,16 @@ def explain_loss(attempts, operations, faults):
     reconnect one handle, or None."""
     handle, end_time = attempts[0].reconnects, attempts[-1].answered
     failures = list_failures(handle, end_time, faults)
-    node_ids = {node_id for fault in failures for node_id in fault.lethal_node_ids}
     start_time = min([handle.session.last_alive] + [fault.start for fault in failures])
     colleagues = [each for each in operations if hasattr(each, "is_conflicting")
                   and each.sent < end_time and (each.answered or INFINITY) > start_time]
     is_needed = any(each.is_conflicting or handle.caching & WRITE_CACHING for each in colleagues)
-    if not handle.is_persistent and end_time > start_time + GRACE_PERIOD:
+    if explain_timeout(handle, start_time, end_time, is_needed, False):
         return "timeout"
-    if not failures:
-        return None
-    if is_needed and (not handle.is_persistent or end_time > start_time + ENFORCEMENT_PERIOD):
-        return "conflict"
-    if len(node_ids) > MAX_FAILED_NODE_COUNT:
-        return f"failure of over {MAX_FAILED_NODE_COUNT} nodes"
-    if len(node_ids) > 1:
-        first_time = min(fault.start for fault in failures)
-        change_times = [fault.end for fault in faults if fault.start < first_time] + [
-            fault.move_time for fault in failures if handle.session.uses_public_address]
-        if first_time < REPLICATION_DELAY + max([handle.answered, *change_times]):
-            return "failure of several nodes before the further copies"
-        if any(attempts[0].sent - BACKUP_DELAY < fault.start for fault in failures
-               if fault.start > first_time):
-            return "further failure during the reconnection"
-    if any(start_time <= fault.end and fault.start <= end_time and (
-            fault.suspect_id not in (None, *node_ids)
-            or "SIGTERM" in fault.name) for fault in faults):
-        return "failure beside a stop or suspicion"
-    if not handle.is_persistent and handle.answered > failures[0].start - BACKUP_DELAY:
-        return "failure before the backup"
-    return None
+    concurrent_faults = [fault for fault in faults if fault in failures or (
+        not fault.lethal_node_ids and start_time <= fault.end and fault.start <= end_time)]
+    return explain_failure(
+        attempts, faults, concurrent_faults, handle.answered, 0, is_needed) if failures else None
 
 
 def check_release(handle, attempts, conflicts, faults, report):
@@ -217,6 +206,14 @@ def keep_listing(operations, files):
             for each in operations if getattr(each, "use_times", None)]
 
 
+def delay_break(operations, files):
+    """The break is 1 s late."""
+    changes = [each for each in operations if hasattr(each, "state")]
+    return [([(each, {"use_times": [change.answered + 0.01] * 10}),
+              (each.handle, {"break_time": change.answered + 1})], files)
+            for each in operations if getattr(each, "use_times", None) for change in changes[-1:]]
+
+
 def reconnect_twice(operations, files):
     return [([(each, {"status": "SUCCESS"})], files) for each in operations
             if each.reconnects and each.status == "NAME_NOT_FOUND"]
@@ -241,6 +238,7 @@ CHECKS_BY_ROLE = dict(
     survivor=check_survivors)
 MUTATIONS = [each for each in move_checker.MUTATIONS if each[1] in ("appender", "remover")] + [
     ("directory_lease_not_broken", "lister", keep_listing),
+    ("directory_lease_not_broken", "lister", delay_break),
     ("stale_entry in list", "watcher", change_each(lambda each: each.kind == "list", sizes={})),
     ("stale_entry in stat", "watcher", change_each(lambda each: each.kind == "stat", size=0)),
     ("stale_entry in query", "watcher", change_each(lambda each: each.kind == "query", size=0)),

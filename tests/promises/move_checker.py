@@ -81,13 +81,19 @@ def check_races(operations, files, faults, report):
         report.add_violation("existing_directory_not_found", rename, handle)
 
 
+def has_failed_host(session, faults):
+    return any(session.host_ids & set(fault.lethal_node_ids) and fault.start <= session.lost
+               and getattr(session, "last_input", session.last_alive) <= fault.end
+               for fault in faults)
+
+
 def check_sessions(sessions, faults, report):
-    """Only a failure ends a session at a public address. Returns the rule if it cannot fail."""
+    """Only its node's failure ends a session at a public address. Returns the rule if it cannot
+    fail."""
     def check_session(session, report):
         if not session.lost:
             return
-        if any(fault.lethal_node_ids and fault.start <= session.lost
-               and session.last_input <= fault.end for fault in faults):
+        if has_failed_host(session, faults):
             report.counts["SMB sessions lost in a failure"] += 1
         elif getattr(session, "has_lost_channel_in_move", False):
             report.counts["SMB sessions that lost a channel during a move, and ended"] += 1

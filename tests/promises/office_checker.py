@@ -6,15 +6,11 @@ import collections
 import itertools
 from types import SimpleNamespace
 
+from handle_survival import explain_failure, explain_timeout
 from promise_clients import STREAM_NAME
 
 INFINITY = float("inf")
 READ_CACHING, HANDLE_CACHING, WRITE_CACHING = 1, 2, 4
-GRACE_PERIOD = 14.0
-ENFORCEMENT_PERIOD = 11.0  # Of a persistent handle, from its node's failure.
-BACKUP_DELAY = 0.2  # Nothing awaits a durable handle's first backup.
-RESEND_DELAY = 0.6  # TCP repeats a lost segment twice.
-HARMLESS_FAULT_NAMES = ("drain", "enable", "packet loss")  # These cause no suspicion or stop.
 REACTION_TIME = 3.5  # An eviction can follow the end of a fault by one lease.
 
 
@@ -158,8 +154,6 @@ def explain_refusal(reconnection, operations, faults):
         return "unanswered close"
     session = handle.session
     start, end = session.last_alive, reconnection.answered
-    if end > start + GRACE_PERIOD:
-        return "timeout"
     caching = handle.caching  # The most that the server can have enforced.
     for time, retained in handle.acknowledgements:
         caching &= retained if time < start else 7
@@ -173,34 +167,35 @@ def explain_refusal(reconnection, operations, faults):
     has_lock = changes and (changes[-1].kind, changes[-1].status) == ("lock", "SUCCESS")
     is_breaking = any(caching & ~retained for _, retained in handle.breaks)
     has_conflict = is_breaking or find_conflicts(handle, caching, start, end, operations)
+    may_have_lock = changes and (changes[-1].kind, changes[-1].status) != ("unlock", "SUCCESS")
+    may_be_only_cached = caching & HANDLE_CACHING and not may_have_lock
+    if explain_timeout(handle, start, end, has_conflict, may_be_only_cached):
+        return "timeout"
 
     recent = [each for each in faults if each.start < end and each.end + REACTION_TIME > start]
-    if any(fault.lethal_node_ids for fault in recent):
-        node_ids = {node_id for fault in recent for node_id in fault.lethal_node_ids}
-        failures = [fault for fault in recent if fault.name not in HARMLESS_FAULT_NAMES]
-        if len(node_ids) > 1:
-            return "death of several nodes"
-        # A reconnection or a drain can have taken the handle to the node that died.
-        if session.uses_public_address or any(fault.is_handover for fault in recent) or node_ids & {
-            each.session.node_id for each in operations if handle in (each, each.reconnects)
-        }:
-            if len(failures) > 1:
-                return "death beside a stop or suspicion"
-            if handle.is_persistent:
-                is_late = end > min(start, failures[0].start) + ENFORCEMENT_PERIOD
-                return "death and a late conflict" if is_late and has_conflict else None
-            # A break of write caching withdraws the backup until its acknowledgement.
-            backup_time = max([handle.answered] + [time for time, _ in handle.acknowledgements])
-            has_packet_loss = any(fault.name == "packet loss" for fault in recent)
-            if backup_time > failures[0].start - BACKUP_DELAY - has_packet_loss * RESEND_DELAY:
-                return "death before the backup"
-            if has_conflict or changes and any(
-                each.kind == "read" and each.sent < end
-                and (each.answered or each.session.max_end) > start
-                and get_lease_key(each) != handle.lease_key
-                for each in operations
-            ):
-                return "death and a conflict"
+    failed_ids = {node_id for fault in recent for node_id in fault.lethal_node_ids}
+    # A reconnection or a drain can have taken the handle to the node that died.
+    sessions = [each.session for each in operations if handle in (each, each.reconnects)]
+    host_ids = {node_id for each in sessions for node_id in {each.node_id, *each.host_ids}}
+    if failed_ids & host_ids or failed_ids and (
+        any(each.uses_public_address for each in sessions[1:])
+        or any(host_ids & set(fault.smb_node_ids) for fault in recent)
+    ):
+        # A break of write caching withdraws the backup until its acknowledgement.
+        change_time = max([handle.answered] + [time for time, _ in handle.acknowledgements])
+        is_locked_range_read = changes and any(
+            each.kind == "read" and each.sent < end
+            and (each.answered or each.session.max_end) > start
+            and get_lease_key(each) != handle.lease_key
+            for each in operations
+        )
+        last_change_time = max([0] + [each.answered or start for each in changes]
+                               + [time for time, _ in handle.breaks])
+        if cause := explain_failure(
+            [reconnection], faults, recent, change_time, last_change_time,
+            has_conflict or is_locked_range_read and not handle.is_persistent
+        ):
+            return cause
     is_drained = session.causes and not session.logoff and not session.fault.lethal_node_ids
     can_yield = caching & HANDLE_CACHING and not has_lock and not handle.is_persistent
     return "conflict" if has_conflict and can_yield and not is_drained else None

@@ -5,6 +5,7 @@ reports only what no choice of those instants explains."""
 import bisect
 import collections
 import itertools
+import re
 
 import office_checker
 from office_checker import REACTION_TIME
@@ -28,6 +29,7 @@ PROMISES_BY_RULE = {
     "late_answer": "P3",
     "late_release": "P3",
     "waiter_overtaken": "P3",
+    "waiter_overtaken_before_interim_answer": "P3",
     "early_timeout": "P4",
     "unexpected_status": "P4",
     "commit_not_visible": "P5",
@@ -82,32 +84,14 @@ def bound_sessions(sessions, faults, report):
             for fault in faults
             if fault.start <= session.lost and min(fault.end, fault.stop) >= session.last_alive
         ]
-        may_be_moving = (
-            session.uses_public_address
-            or session.protocol == "native"
-            and (
-                session.node_id != session.home_node_id
-                or any(
-                    fault.is_handover
-                    and fault.start <= session.lost
-                    and fault.end + 3 >= session.last_alive
-                    for fault in faults
-                )
-            )
-        )
-        causes = []
-        for fault in recent:
-            node_ids = fault.lethal_node_ids + (
-                fault.smb_node_ids if session.protocol == "smb" else ()
-            )
-            if session.protocol == "smb" and session.uses_public_address:
-                # Its connection moves, unless a failure interrupts that.
-                is_cause = (node_ids and session.home_node_id in fault.address_ids
-                            and any(each.lethal_node_ids for each in recent))
-            else:
-                is_cause = session.node_id in node_ids or may_be_moving and node_ids
-            if is_cause:
-                causes.append(fault)
+        # A drain or stop ends only the SMB sessions that cannot move.
+        is_fixed = session.protocol == "smb" and not session.uses_public_address
+        causes = [
+            fault
+            for fault in recent
+            if session.host_ids & {*fault.lethal_node_ids, *fault.smb_node_ids * is_fixed}
+        ]
+        session.has_crashed = bool(causes) and all(fault.lethal_node_ids for fault in causes)
         if not causes:
             # A node can report the session's end to an echo or a resume before the logoff's answer.
             if not (logoff and (logoff.answered or "SESSION_DELETED" in session.loss_reason)):
@@ -388,6 +372,24 @@ def find_deadlock_time(refused):
     return first_time
 
 
+def has_order_of_arrival(waiter, successor, faults):
+    """Returns True if docs/guarantees.md orders two requests without an interim answer: they have
+    waited for a paused or replaced node, and the first one's own node has read it at once."""
+    concurrent = [
+        fault
+        for fault in faults
+        if fault.start <= successor.answered and waiter.sent <= fault.end + REACTION_TIME
+    ]
+    session, node_ids = waiter.session, set(waiter.node_ids)
+    if len(node_ids) > 1 or session.protocol == "smb" and session.uses_public_address:
+        return False  # It can have moved.
+    return any(fault.start <= successor.sent <= fault.end for fault in concurrent) and all(
+        re.search("kill|pause|suspicion|disk", fault.name)
+        and not node_ids & {*fault.lethal_node_ids, fault.suspect_id}
+        for fault in concurrent
+    )
+
+
 def check_ranges(operations, faults, end_time, report):
     entries, siblings = make_range_entries(operations)
     report.counts["locks of several ranges"] += sum(
@@ -463,6 +465,8 @@ def check_ranges(operations, faults, end_time, report):
             report.counts["waiters overtaken by a handle that they wait for"] += 1
         elif is_queued:
             report.add_violation("waiter_overtaken", waiter, successor)
+        elif has_order_of_arrival(waiter.operation, successor.operation, faults):
+            report.add_violation("waiter_overtaken_before_interim_answer", waiter, successor)
         else:
             report.notes.append(("overtaken_before_interim_answer", f"{waiter}\n    {successor}"))
 

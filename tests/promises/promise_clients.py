@@ -61,10 +61,12 @@ class SessionRecord:
     loss_reason = None
     logoff = None
     move_count = resume_count = 0
+    host_ids = frozenset()  # The nodes that can have had it at its loss; see session_hosts.py.
+    has_crashed = False  # A failure of one of those explains the loss.
 
     def __init__(self, name, protocol, home_node_id, uses_public_address):
         self.name, self.protocol = name, protocol
-        self.home_node_id = self.node_id = home_node_id
+        self.home_node_id = self.node_id = self.address_index = home_node_id
         self.uses_public_address = uses_public_address
 
 

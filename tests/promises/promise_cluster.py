@@ -19,12 +19,15 @@ import time
 import urllib.request
 from pathlib import Path
 
+from session_hosts import Placements
+
 BUILD_DIRECTORY = Path(os.environ.get("GODWIT_BUILD", "build/release")).resolve()
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
 UNLOCK_DELAY = 7  # Seconds. It exceeds the 5 s that a forced drain waits for unlocks.
 PEER_PORT, NATIVE_PORT, SMB_PORT, MONITORING_PORT = 4450, 4455, 4456, 4459
+FIRST_PUBLIC_HOST = 101
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
 
 # Kills the process in nodes/ID/pid after the delay in the file agent_mode, or fails if that is
@@ -117,7 +120,7 @@ def get_node_host(node_id):
 
 def get_public_host(index):
     """The address's home is node `index` modulo the number of nodes."""
-    return f"192.0.2.{101 + index}"
+    return f"192.0.2.{FIRST_PUBLIC_HOST + index}"
 
 
 @dataclasses.dataclass
@@ -131,8 +134,9 @@ class Fault:
     suspends_deadline: bool = False  # The 15 s of P3 count from `end`.
     end: float = float("inf")
     stop: float = float("inf")  # The killed process had exited by then.
-    address_ids: tuple = ()  # The home nodes of the public addresses that its nodes had.
-    suspect_id: int | None = None  # Of a logged suspicion.
+    suspect_id: int | None = None  # Of a short pause or a logged suspicion.
+    eviction_time: float = float("inf")  # When an eviction was first proposed during it.
+    node_count: int = 0  # Of the cluster.
     move_time: float = 0  # When one of its nodes had last received connections.
 
 
@@ -368,6 +372,7 @@ class Cluster:
             time.monotonic(),
             tuple(node.id for node in lethal_nodes),
             tuple(node.id for node in smb_nodes),
+            node_count=len(self.nodes),
             **fields,
         )
         self.faults.append(fault)
@@ -403,32 +408,33 @@ class Cluster:
             )
         )
 
-    def record_false_suspicions(self):
-        """Records each logged suspicion outside all faults, because it causes a recovery."""
-        for start, _, _ in self.list_log_events(r"suspecting node (\d+)"):
-            if not any(fault.start <= start <= fault.end for fault in self.faults):
-                self.faults.append(Fault("false suspicion", start, end=start))
+    def record_log_events(self):
+        """Completes `faults` with what only the logs show, and returns the Placements."""
+        def list_moves(pattern):
+            return [(time, source_id, int(destination_id)) for time, source_id, destination_id
+                    in self.list_log_events(rf"{pattern}: destination=(\d+)")]
 
-    def record_moves(self):
-        for move_time, _, node_id in self.list_log_events(
-                r"handed SMB connections over: destination=(\d+)"):
-            for fault in self.faults:
-                if move_time < fault.start and int(node_id) in fault.lethal_node_ids:
-                    fault.move_time = move_time
+        def list_addresses(pattern):
+            return [(time, node_id, int(number) - FIRST_PUBLIC_HOST) for time, node_id, number
+                    in self.list_log_events(rf"{pattern} public address 192\.0\.2\.(\d+)")]
 
-    def record_suspicions(self):
+        connection_moves = list_moves("handed SMB connections over")
+        evictions = self.list_log_events(r"proposing to evict node (\d+)")
+        for fault in self.faults:
+            fault.move_time = max((time for time, _, node_id in connection_moves
+                                   if time < fault.start and node_id in fault.lethal_node_ids),
+                                  default=0)
+            fault.eviction_time = min((time for time, _, _ in evictions if time > fault.start),
+                                      default=float("inf"))
+        # A suspicion causes a recovery, also outside all faults.
         for start, _, node_id in self.list_log_events(r"suspecting node (\d+)"):
             self.faults.append(Fault("suspicion", start, end=start, suspect_id=int(node_id)))
-
-    def record_held_addresses(self):
-        takeovers = self.list_log_events(r"took public address (\S+)")
-        for fault, home in itertools.product(self.faults, self.nodes):
-            holder_ids = set()
-            for start, node_id, address in takeovers:
-                if address == get_public_host(home.id) and start <= min(fault.end, fault.stop):
-                    holder_ids = {node_id} if start < fault.start else holder_ids | {node_id}
-            if holder_ids & {*fault.lethal_node_ids, *fault.smb_node_ids}:
-                fault.address_ids += (home.id,)
+        refusals = list_addresses("(?:cannot move the SMB|dropping the) connections of")
+        return Placements(
+            len(self.nodes), list_addresses("took"),
+            connection_moves + list_moves("handed sessions over"),
+            list_moves("a move has failed, because its node has died"),
+            [(time, index) for time, _, index in refusals])
 
     def add_rule(self, node, hook, rule):
         table = (
@@ -511,7 +517,7 @@ class FaultInjector:
             fault.stop = time.monotonic()
 
     def pause_node(self, node, name, is_lethal=True):
-        self.cluster.record_fault(name, [node] if is_lethal else [])
+        self.cluster.record_fault(name, [node] if is_lethal else [], suspect_id=node.id)
         node.send_signal(signal.SIGSTOP)
 
     def start_stop(self, node):

@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import dataclasses
 
 from promise_checker import Report, bound_sessions, check_target
 
@@ -203,13 +202,11 @@ def detect_removed_faults(sessions):
     return len(report.violations) == len(lost)
 
 
-def detect_removed_addresses(sessions, faults):
-    """An SMB session at a public address must not end with a node that did not have it."""
+def detect_removed_hosts(sessions, faults):
+    """A session must not end with a node that did not have it."""
     report = Report()
-    lost = [
-        copy.copy(each)
-        for each in sessions
-        if each.lost and not each.logoff and each.protocol == "smb" and each.uses_public_address
-    ]
-    bound_sessions(lost, [dataclasses.replace(fault, address_ids=()) for fault in faults], report)
+    lost = [copy.copy(each) for each in sessions if each.lost and not each.logoff]
+    for session in lost:
+        session.host_ids = set()
+    bound_sessions(lost, faults, report)
     return len(report.violations) == len(lost)

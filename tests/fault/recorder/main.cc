@@ -151,6 +151,8 @@ void AddWorkloadOptions(CLI::App& command, Arguments& arguments) {
   command.add_flag("--repetitive", workload.is_repetitive, "Cause delegations and hand-offs");
   command.add_flag("--replacing", workload.is_replacing,
                    "Also replace and delete files, and force closes");
+  command.add_flag("--public-smb-clients", workload.has_public_smb_clients,
+                   "Connect the SMB clients only to public addresses");
   command.add_flag("--copying", workload.is_copying, "Only read a large file");
   command.add_flag("--unrelated", arguments.is_unrelated, "Conflict with no other client");
   command.add_option("--seed", workload.seed, "Selects the steps");

@@ -42,8 +42,10 @@ WorkloadClient::WorkloadClient(const RecorderContext& context, const WorkloadOpt
       random_(std::uint64_t{options.seed} << 32 | client_index) {}
 
 Task<> WorkloadClient::RunSteps(Callback ready_handler, const std::atomic<bool>& should_stop) {
+  const bool is_always_public = options_.has_public_smb_clients && protocol_ == Protocol::kSmb;
   for (bool is_at_home = true; !should_stop; is_at_home = !session_->IsLost()) {
-    co_await StartSession(is_at_home ? std::optional(home_node_) : std::nullopt);
+    co_await StartSession(is_at_home && !is_always_public ? std::optional(home_node_)
+                                                          : std::nullopt);
     if (session_->HasStorageError()) continue;
     co_await AcquireLongLivedHandles();
     if (ready_handler && !session_->IsLost()) std::exchange(ready_handler, nullptr)();

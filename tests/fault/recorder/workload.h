@@ -13,6 +13,8 @@ struct WorkloadOptions {
   bool is_repetitive = false;
   // Some steps replace or delete a file, or have an administrator close a handle or the session.
   bool is_replacing = false;
+  // The SMB clients use only public addresses, so their connections can move.
+  bool has_public_smb_clients = false;
   // Every step is a copy of a large file, with more reads in progress than a socket can buffer.
   bool is_copying = false;
   std::uint32_t seed = 0;

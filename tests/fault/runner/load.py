@@ -19,9 +19,10 @@ class LoadSize:
     smb_session_count: int = 12  # Further sessions, on the same files.
     object_count: int = 3
     think_time_ms: int = 30
-    # For these two, see WorkloadOptions in recorder/workload.h.
+    # For these three, see WorkloadOptions in recorder/workload.h.
     is_repetitive: bool = False
     is_replacing: bool = False
+    has_public_smb_clients: bool = False
 
 
 @dataclasses.dataclass
@@ -60,6 +61,8 @@ class Load:
             arguments.append("--repetitive")
         if self.size.is_replacing:
             arguments.append("--replacing")
+        if self.size.has_public_smb_clients:
+            arguments.append("--public-smb-clients")
         with self._log_path.open("a") as log:
             command = [*command_prefix, *self._command, "--share", share, "run", *arguments]
             client = Client(name, index, start_process(*command, stdout=log, stderr=log))

@@ -20,7 +20,7 @@ from .storage import LocalStorage
 
 FENCE_AGENT = Path(__file__).resolve().parents[1] / "fence_agent.py"
 UNMET_PREFIX = "unmet: "
-SKIP_PREFIX = "the storage stopped answering: "
+DEADLOCK_PREFIX = "the storage stopped answering: "
 
 # A history without these answers would satisfy the rules vacuously.
 FILE_ANSWERS = (
@@ -164,7 +164,7 @@ def run_scenario(scenario, directory, seed, settings):
         return "", [*problems, str(failure)]
     violations = report["violations"]
     if deadlock and not problems and not violations:
-        return f"{SKIP_PREFIX}{deadlock}", []
+        return f"{DEADLOCK_PREFIX}{deadlock}", []
     if deadlock:
         problems.append(deadlock)
     if scenario.defect:

@@ -434,6 +434,8 @@ void Source::HandleView() {
     if (state < State::kYielded) {
       if (!messenger_.GetView().GetServingNodes().contains(destination)) AbortTransfer(destination);
     } else if (state == State::kYielded && !messenger_.IsLive(transfer.destination)) {
+      environment_.logger.warn("a move has failed, because its node has died: destination={}",
+                               destination);
       environment_.counters.Increment("handover.destination_lost");
       transfer.has_connections ? DisconnectInterruptedSessions(destination)
                                : CompleteTransfer(destination);

@@ -1,15 +1,18 @@
 """Planned moves of sessions, and failures during them."""
 
+import re
 import signal
 import time
 
 from ..load import LoadSize
-from ..programs import wait_until
+from ..programs import ScenarioFailure, wait_until
 from ..scenario import register_scenario
 from .recovery import wait_for_event
 
-# An SMB session cannot move, so a drain would wait for it and SIGTERM would end it.
+# An SMB session at a node's fixed address cannot move, so a drain would wait for it. Connections
+# to public addresses move only between network namespaces.
 NATIVE_LOAD = LoadSize(smb_session_count=0)
+MOVABLE_LOAD = LoadSize(has_public_smb_clients=True)
 
 
 @register_scenario("drain", is_quick=True, load_size=NATIVE_LOAD)
@@ -34,6 +37,7 @@ def drain_nodes_with_smb_sessions(experiment):
         experiment.cluster.run_cli(observer, "node", "enable", node.id)
 
 
+@register_scenario("rolling-restart-smb", is_quick=True, needs_root=True, load_size=MOVABLE_LOAD)
 @register_scenario("rolling-restart", load_size=NATIVE_LOAD)
 def terminate_nodes(experiment):
     """Each node in turn gets SIGTERM and restarts, which must cost no session."""
@@ -41,20 +45,15 @@ def terminate_nodes(experiment):
         with experiment.record_fault("SIGTERM", is_move=True):
             terminate_node(node)
         experiment.wait_until_settled()
+    check_connection_moves(experiment)
 
 
-@register_scenario("rolling-restart-smb")
-def terminate_nodes_with_smb_sessions(experiment):
-    """Each node in turn gets SIGTERM, moves its native sessions and closes its SMB sessions."""
-    for node in experiment.nodes:
-        observer, pid = experiment.choose_node(node), node.get_pid()
-        with experiment.record_fault("SIGTERM", smb_nodes=[node.id]):
-            node.send_signal(signal.SIGTERM)
-            time.sleep(6)  # The stop waits for the locks that the SMB sessions never release.
-            experiment.cluster.run_cli(observer, "node", "drain", node.id, "--force", check=False)
-            wait_until(lambda: node.get_pid() != pid, "the exit")
-        experiment.cluster.run_cli(observer, "node", "enable", node.id)
-        experiment.wait_until_settled()
+def check_connection_moves(experiment):
+    logs = "".join((node.directory / "godwitd.log").read_text() for node in experiment.nodes)
+    move_counts = re.findall(r"handed SMB connections over: .* connection_count=(\d+)", logs)
+    move_count, session_count = sum(map(int, move_counts)), experiment.load.size.smb_session_count
+    if move_count < session_count:
+        raise ScenarioFailure(f"{move_count} SMB connections have moved; expected {session_count}")
 
 
 def terminate_node(node):

@@ -49,7 +49,10 @@ class PromiseScenario:
         return result.stdout.splitlines()[-1], problems
 
 
+@dataclasses.dataclass(frozen=True)
 class ContinuityScenario(PromiseScenario):
+    required_counts: tuple[str, ...] = ()  # Patterns; see STREAM_COUNTS.
+
     def run_check(self, directory, seed, _settings):
         command = [sys.executable, "tests/promises/check_continuity.py", directory / "run"]
         environment = os.environ | {"GODWIT_BUILD": str(PROGRAM_DIRECTORY.parent)}
@@ -58,12 +61,17 @@ class ContinuityScenario(PromiseScenario):
         report = result.stdout + result.stderr
         (directory / "report.txt").write_text(report)
         problems = report.splitlines()[-3:] if result.returncode != 0 else []
-        problems += [f"no persistent {name} has survived a failure"
-                     for name in ("lock", "share_mode")
-                     if f"persistent {name} after a single failure with SUCCESS" not in report]
+        if (findings := directory / "run/findings.txt").exists():
+            problems += findings.read_text().splitlines()[:20]
+        problems += [f"no {name}" for name in self.required_counts if not re.search(name, report)]
         return report.splitlines()[-1], problems
 
 
+MOVED_SESSIONS = "SMB sessions that outlasted their node's drain or stop"
+MOVES = ("--once", "--episodes", "drain", "restart", "kill", "double_restart", "short_pause",
+         "kill_during_handover", "restart")
+FAILOVERS = ("--once", "--episodes", "triple_kill", "drain", "kill_in_move", "long_pause",
+             "kill_in_move")
 RESTARTS = ("--episodes", "kill", "restart", "total_outage", "--packet-loss-probability=0")
 
 for scenario in (
@@ -94,6 +102,50 @@ for scenario in (
         "promises-persistent",
         "Kills, silent hosts and restarts under persistent handles, whose locks a colleague wants.",
         ("--episodes", "kill", "silent_host", "long_pause", "restart", "kill_during_handover"),
+        required_counts=tuple(f"persistent {name} after a single failure with SUCCESS"
+                              for name in ("lock", "share_mode")),
+    ),
+    ContinuityScenario(
+        "promises-moves",
+        "Drains, restarts and kills under SMB sessions at the public addresses.",
+        ("--moves", *MOVES),
+        is_quick=True,
+        required_counts=(MOVED_SESSIONS, "conflicting requests checked", "compound reads checked"),
+    ),
+    ContinuityScenario(
+        "promises-channels",
+        "The same, while each session loses some of its channels and replays their requests.",
+        ("--moves", "--channels", *MOVES),
+        is_quick=True,
+        required_counts=(MOVED_SESSIONS, "answers beside replays checked"),
+    ),
+    ContinuityScenario(
+        "promises-failovers",
+        "Kills of three nodes and in the steps of a move, under durable handles and listings.",
+        ("--failover", *FAILOVERS),
+        is_quick=True,
+        required_counts=("cached listings checked", *(
+            f"{kind} reconnections after [^:=]*: success" for kind in ("durable", "persistent"))),
+    ),
+    ContinuityScenario(
+        "promises-all-moves",
+        "Each fault of a move, with channels. It also shows that the rules can fail.",
+        ("--moves", "--channels"),
+    ),
+    ContinuityScenario(
+        "promises-all-failovers",
+        "Each fault of a failover. It also shows that the rules can fail.",
+        ("--failover", "--duration=240"),
+    ),
+    ContinuityScenario(
+        "promises-attributes",
+        "Moves on network storage, under cached attributes and direct changes.",
+        ("--attributes", "--fuse"),
+    ),
+    ContinuityScenario(
+        "promises-cephfs",
+        "Moves on CephFS, with a ceph-fuse mount per node.",
+        ("--moves", "--cephfs"),
     ),
     PromiseScenario("promises-streams", "The same faults, on named streams.", stream_name="stream"),
 ):

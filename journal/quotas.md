@@ -30,5 +30,10 @@ No storage lists quotas by path.
 | Paths in the share's record | 30,000 home directories exceed a record, and each change authorizes every session again |
 | A hidden directory of symbolic links in the share's root | Chosen. An entry is created atomically, and follows a restore of the share |
 
-It has only paths. Limits and usage are read from the storage, so it cannot show a wrong one. A renamed directory is
-missing from the list until its quota is set again.
+It has only paths. Limits and usage are read from the storage, so it cannot show a wrong one. A directory's rename [updates it](bugs/quota-list-omits-renamed-directory.md).
+
+## The sweep
+
+`tests/storage/quota_sweep.py` makes 100 random changes of a tree and its quotas through a share and one inside it, and compares the list, the usage and the
+enforcement with a model, on XFS and on two CephFS nodes. Its first enforcement check wrote upwards in steps of 1 MiB, which CephFS let pass in 2 of 8 seeds:
+its client adds only one write's growth to a usage that is some seconds old. The manual allows that overshoot, so the check now starts beyond the limit.

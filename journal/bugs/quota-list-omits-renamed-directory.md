@@ -6,8 +6,15 @@
 
 **Cause.** The list has each path as of its last `quota set`. The quota itself holds.
 
-**Open.** No option was built. A deleted directory leaves the same stale path, so a search would walk the whole share after each such
-deletion. Updating the list at a rename would read it for every directory and every enclosing share, and miss a crash between the two
-steps. A stored file handle (`name_to_handle_at`) would give the present path where the storage supports that, and is the next to try.
+**Fix.** A directory's rename adds the new paths to the list of each enclosing share before its call, and removes the old ones after it. A path without a quota is
+not shown, so a crash between those steps does no harm. The list has a marker for each directory above a quota, and only the rename of such a directory reads all of it.
 
-**Expected failure.** `test_list_shows_the_quota_of_a_renamed_directory`.
+| Option | Verdict |
+|---|---|
+| Search the share for a path that is gone | A deleted directory leaves the same stale path, so each deletion would cost a walk |
+| Store a file handle | `open_by_handle_at` needs `CAP_DAC_READ_SEARCH`, which would let the daemon leave its unit's sandbox |
+
+**Cost.** On XFS, ext4 and CephFS, a directory's rename has two more calls for each enclosing share, or four if that has quotas. A list of release 0.4.0 has no markers, so
+it follows the rename of a quota's own directory, but that of a directory above it only after another `quota set`.
+
+**Tests.** `test_list_shows_the_quota_of_a_renamed_directory`, `test_quotas_match_a_model`.

@@ -19,6 +19,7 @@ godwit_add_library(file_store
     open_jobs.cc
     owned_descriptor.cc
     project_trees.cc
+    quota_index.cc
     quota_jobs.cc
     recycle_bin_format.cc
     recycle_bin_index.cc

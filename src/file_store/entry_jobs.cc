@@ -52,6 +52,12 @@ bool IsNfsTemporaryName(const MountInfo& mount, std::string_view name) {
          name.find_first_not_of("0123456789abcdef", kPrefix.size()) == std::string_view::npos;
 }
 
+SystemResult<ScopedDescriptor> OpenAbsolute(FileSystem& file_system, std::string_view path) {
+  return file_system.OpenRoot(ToSystemPath(path)).map([&](Descriptor opened) {
+    return ScopedDescriptor(file_system, opened);
+  });
+}
+
 SystemResult<ScopedDescriptor> OpenForReading(FileSystem& file_system, Descriptor directory,
                                               const std::string& path) {
   return file_system.OpenFile(directory, path, OpenMode::kRead).map([&](Descriptor opened) {

@@ -49,6 +49,7 @@ inline Coherence GetIdentityCoherence(FileIdentity file) {
 
 SystemResult<ScopedDescriptor> OpenForReading(FileSystem& file_system, Descriptor directory,
                                               const std::string& path);
+SystemResult<ScopedDescriptor> OpenAbsolute(FileSystem& file_system, std::string_view path);
 
 // Returns false if `entry` is absent or refers to another file.
 SystemResult<bool> RefersToFile(FileSystem& file_system, const EntryName& entry, FileIdentity file);

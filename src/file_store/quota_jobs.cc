@@ -1,11 +1,10 @@
 #include "file_store/quota_jobs.h"
 
-#include <algorithm>
-
 #include <fmt/format.h>
 
 #include "base/parse_integer.h"
 #include "file_store/project_trees.h"
+#include "file_store/quota_index.h"
 #include "volumes/mount_session.h"
 
 namespace godwit::files {
@@ -16,9 +15,6 @@ using std::errc;
 constexpr char kCephLimitKey[] = "ceph.quota.max_bytes";
 constexpr char kCephFileLimitKey[] = "ceph.quota.max_files";
 constexpr char kCephUsageKey[] = "ceph.dir.rbytes";
-// No storage lists its quotas by path. So this directory has a symbolic link to each, which is
-// named after the directory's path. See IsInternalName.
-constexpr char kIndexName[] = ".godwit:quotas";
 constexpr std::size_t kPageSize = 256;
 
 SystemResult<std::uint64_t> ReadCephNumber(FileSystem& file_system, Descriptor directory,
@@ -27,12 +23,6 @@ SystemResult<std::uint64_t> ReadCephNumber(FileSystem& file_system, Descriptor d
   if (text == Fail(errc::no_message_available)) return 0;
   return text.map(
       [](const std::string& digits) { return ParseInteger<std::uint64_t>(digits).value_or(0); });
-}
-
-SystemResult<ScopedDescriptor> OpenAbsolute(FileSystem& file_system, std::string_view path) {
-  return file_system.OpenRoot(ToSystemPath(path)).map([&](Descriptor opened) {
-    return ScopedDescriptor(file_system, opened);
-  });
 }
 
 // The project quota of one directory.
@@ -94,10 +84,6 @@ SystemResult<std::uint32_t> ReadParentProject(FileSystem& file_system, ProjectQu
   return projects.GetProjectId(**parent);
 }
 
-std::string FormatIndexName(const std::string& path) {
-  return fmt::format("{:016x}", HashStoredPath(path));
-}
-
 // Calls `use_ceph(directory)` or `use_project(project)`.
 template <typename Value>
 SystemResult<Value> AccessQuota(FileSystem& file_system, const ShareRoot& root,
@@ -110,11 +96,7 @@ SystemResult<Value> AccessQuota(FileSystem& file_system, const ShareRoot& root,
   ProjectQuotas* const projects = root.project_quotas;
   if (projects == nullptr || !projects->IsEnforced(**directory))
     return Fail(errc::operation_not_supported);
-  const bool is_listed = OpenForReading(file_system, *root.descriptor, kIndexName)
-                             .and_then([&](const ScopedDescriptor& index) {
-                               return file_system.GetMetadataAt(*index, FormatIndexName(path));
-                             })
-                             .has_value();
+  const bool is_listed = IsInQuotaIndex(file_system, *root.descriptor, path);
   const auto parent_id = ReadParentProject(file_system, *projects, **directory, root.path + path);
   const auto own_id = parent_id.and_then([&](std::uint32_t id) {
     return FindOwnProject(file_system, *projects, **directory, id, is_listed);
@@ -134,20 +116,6 @@ SystemResult<Quota> ReadQuota(FileSystem& file_system, const ShareRoot& root,
   };
   return AccessQuota<Quota>(file_system, root, path, read_ceph_quota,
                             std::mem_fn(&Project::ReadQuota));
-}
-
-SystemResult<> AddToIndex(FileSystem& file_system, Descriptor root, const std::string& path) {
-  const auto ignore_existing = [](const SystemResult<>& created) {
-    return created == Fail(errc::file_exists) ? SystemResult<>() : created;
-  };
-  const std::string name = FormatIndexName(path);
-  return ignore_existing(file_system.CreateDirectory(root, kIndexName, 0700))
-      .and_then([&] { return OpenForReading(file_system, root, kIndexName); })
-      .and_then([&](const ScopedDescriptor& index) {
-        return ignore_existing(file_system.CreateSymbolicLink(*index, name, ".." + path))
-            .and_then([&] { return file_system.SyncFile(*index); });
-      })
-      .and_then([&] { return file_system.SyncFile(root); });
 }
 
 SystemResult<bool> HasCephQuota(FileSystem& file_system, Descriptor directory) {
@@ -196,7 +164,8 @@ SystemResult<> SetQuota(FileSystem& file_system, const ShareRoot& root, const st
                         std::uint64_t limit_bytes) {
   // The index comes first, since the new quota can leave no space for it.
   const auto add_to_index = [&] {
-    return limit_bytes == 0 ? SystemResult<>() : AddToIndex(file_system, *root.descriptor, path);
+    return limit_bytes == 0 ? SystemResult<>()
+                            : AddToQuotaIndex(file_system, *root.descriptor, path);
   };
   const auto set_ceph_limit = [&](Descriptor directory) {
     return add_to_index()
@@ -215,40 +184,12 @@ SystemResult<> SetQuota(FileSystem& file_system, const ShareRoot& root, const st
   return AccessQuota<void>(file_system, root, path, set_ceph_limit, set_project_limit);
 }
 
-SystemResult<bool> RemoveUnusedQuotaIndex(FileSystem& file_system, Descriptor directory) {
-  const auto index = OpenForReading(file_system, directory, kIndexName);
-  if (index == Fail(errc::no_such_file_or_directory) || index == Fail(errc::permission_denied))
-    return false;
-  auto entries = index.and_then([&](const auto&) { return file_system.ListDirectory(directory); });
-  if (entries && entries->size() > 1) return false;
-  if (entries) entries = file_system.ListDirectory(**index);
-  if (!entries) return Fail(entries.error());
-  for (const DirectoryEntry& entry : *entries) {
-    if (const auto removed = file_system.UnlinkFile(**index, entry.name); !removed)
-      return Fail(removed.error());
-  }
-  return file_system.RemoveDirectory(directory, kIndexName).map([] { return true; });
-}
-
 SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, const ShareRoot& root,
                                    const std::string& start_after) {
-  QuotaPage page;
-  const auto index = OpenForReading(file_system, *root.descriptor, kIndexName);
-  auto entries =
-      index.and_then([&](const auto& opened) { return file_system.ListDirectory(*opened); });
-  if (entries == Fail(errc::no_such_file_or_directory)) return page;
-  if (!entries) return Fail(entries.error());
-  std::erase_if(*entries, [&](const DirectoryEntry& entry) { return entry.name <= start_after; });
-  std::ranges::sort(*entries, {}, &DirectoryEntry::name);
-  if (entries->size() > kPageSize) {
-    entries->resize(kPageSize);
-    page.next = entries->back().name;
-  }
-  for (const DirectoryEntry& entry : *entries) {
-    const auto target = file_system.ReadSymbolicLink(**index, entry.name);
-    if (!target) return Fail(target.error());
-    if (!target->starts_with("..")) continue;
-    const std::string path = target->substr(2);
+  const auto listed = ListQuotaIndex(file_system, *root.descriptor, start_after, kPageSize);
+  if (!listed) return Fail(listed.error());
+  QuotaPage page{.next = listed->next};
+  for (const std::string& path : listed->paths) {
     const auto quota = ReadQuota(file_system, root, path);
     if (!quota && !IsRemovalError(quota.error()) && quota.error() != errc::not_a_directory)
       return Fail(quota.error());

@@ -29,12 +29,8 @@ SystemResult<std::string> FindQuotaRoot(FileSystem& file_system, ProjectQuotas* 
 SystemResult<> SetQuota(FileSystem& file_system, const ShareRoot& root, const std::string& path,
                         std::uint64_t limit_bytes);
 
-// Lists the quotas that SetQuota has set, if their directories still have those paths.
+// Lists the quotas that SetQuota has set, unless a direct rename has changed their paths.
 SystemResult<QuotaPage> ListQuotas(FileSystem& file_system, const ShareRoot& root,
                                    const std::string& start_after);
-
-// Precedes the deletion of a directory that is no share's root any more. Returns true if it is
-// empty now, because it had nothing but the list of its quotas.
-SystemResult<bool> RemoveUnusedQuotaIndex(FileSystem& file_system, Descriptor directory);
 
 }  // namespace godwit::files

@@ -8,6 +8,7 @@ import pytest
 
 from local_cluster import wait_until
 from quota_checks import MIB, PASSWORD, add_writer, fill_share, get_space
+from quota_sweep import SEEDS, QuotaSweep
 
 
 @pytest.mark.parametrize("share_mode", ["", "rw"], ids=["buffered", "direct"])
@@ -35,7 +36,6 @@ def test_refused_write_keeps_what_another_node_has_appended(start_ceph_cluster, 
     assert second.read(0, MIB) == saved_data
 
 
-@pytest.mark.xfail(strict=True, reason="the list of quotas has their paths at the last `quota set`")
 def test_list_shows_the_quota_of_a_renamed_directory(start_ceph_cluster, connect):
     cluster = start_ceph_cluster(1)
     session = connect(cluster)
@@ -43,6 +43,13 @@ def test_list_shows_the_quota_of_a_renamed_directory(start_ceph_cluster, connect
     cluster.run_cli("quota", "set", "data/bridge", "100M")
     session.rename("data", "bridge", "tunnel")
     assert "data/tunnel" in cluster.run_cli("quota", "list").stdout
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_quotas_match_a_model(start_ceph_cluster, connect, seed):
+    cluster = start_ceph_cluster(2)
+    sessions = [connect(cluster, node_id, timeout=60) for node_id in range(2)]
+    QuotaSweep(cluster, sessions, cluster.directory / "storage/data", is_cephfs=True).run(seed)
 
 
 def test_tree_is_restored_from_the_bin_of_its_quota(start_ceph_cluster, connect):

@@ -6,6 +6,7 @@
 #include "file_store/descriptor_budget.h"
 #include "file_store/directory_syncer.h"
 #include "file_store/entry_jobs.h"
+#include "file_store/quota_index.h"
 #include "file_store/quota_jobs.h"
 #include "files/attributes/file_attributes.h"
 #include "files/descriptors/descriptor_cache.h"

@@ -8,6 +8,7 @@
 #include "file_store/client_paths.h"
 #include "file_store/directory_syncer.h"
 #include "file_store/hidden_links.h"
+#include "file_store/quota_jobs.h"
 #include "files/attributes/attribute_jobs.h"
 #include "files/attributes/file_attributes.h"
 #include "files/handles/handle_closer.h"
@@ -418,6 +419,20 @@ class LinkRenamer::Attempt {
     std::ignore = co_await services_.transactions.locks.UpdateLink(claim, std::move(update));
   }
 
+  // Returns the roots of the shares whose lists of quotas can have both the old and the new path.
+  std::vector<std::string> ListQuotaShares() const {
+    const ShareRoot& root = *tree_.root;
+    std::vector<std::string> paths;
+    if (!handle_.is_directory || root.project_quotas == nullptr || !CanHaveQuotas(root.mount.info))
+      return paths;
+    for (std::string_view path = source_.path; !path.empty();) {
+      path = GetParentPath(path);
+      if (root.IsShareRoot(path) && IsAtOrBelow(target_.parent.path, path))
+        paths.emplace_back(path);
+    }
+    return paths;
+  }
+
   Task<Status> ChangeEntries() {
     NamingJob job{.tree = tree_,
                   .source = source_,
@@ -427,6 +442,7 @@ class LinkRenamer::Attempt {
                   .is_replacing = IsReplacing(),
                   .can_replace = request_.can_replace && !handle_.is_directory,
                   .source_permissions = source_permissions_,
+                  .quota_share_paths = ListQuotaShares(),
                   .on_change = [this] { name_sync_.Start(SyncNames()); }};
     if (request_.resolved != nullptr)
       request_.resolved->new_path =

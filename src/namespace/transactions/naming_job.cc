@@ -7,6 +7,7 @@
 #include "file_store/hidden_links.h"
 #include "file_store/open_jobs.h"
 #include "file_store/project_trees.h"
+#include "file_store/quota_index.h"
 
 namespace godwit::files {
 namespace {
@@ -261,9 +262,13 @@ SystemResult<> NamingJob::Run(FileSystem& file_system, std::optional<EntryValue>
   const EntryName old_entry{
       *(source.parent.GetKey() == target.parent.GetKey() ? target : source).parent.descriptor,
       source.GetName()};
-  const SystemResult<> changed = RenameAmongProjects(
-      file_system, is_hard_link || tree.root->is_on_fuse ? nullptr : tree.root->project_quotas,
-      old_entry, *target.parent.descriptor, change_entries);
+  const SystemResult<> changed = RenameInQuotaIndexes(
+      file_system, quota_share_paths, source.path, target.parent.path + '/' + new_name, [&] {
+        return RenameAmongProjects(
+            file_system,
+            is_hard_link || tree.root->is_on_fuse ? nullptr : tree.root->project_quotas, old_entry,
+            *target.parent.descriptor, change_entries);
+      });
   if (!changed) return changed;
   // The new change time would hide a direct change that the value lacks.
   if (value && value->metadata.change_time != *change_time) value.reset();

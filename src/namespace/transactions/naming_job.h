@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/function.h"
 #include "file_store/entry_jobs.h"
@@ -48,6 +49,7 @@ struct NamingJob {
   std::optional<FileTime> creation_time;  // From the TunnelCache. Its errors are ignored.
   bool has_intent = false;       // Once the job has ended, NameRecovery must then complete it.
   bool can_keep_source = false;  // The descriptor budget has room for `source_file`.
+  std::vector<std::string> quota_share_paths;  // See RenameInQuotaIndexes.
   // Runs on the loop as soon as the names have their final state, so that their sync can start.
   Callback on_change;
 

@@ -93,7 +93,8 @@ def exhaust_reserve(cluster, storage):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 result = cluster.run_cli("--node", 0, "node", command, 2, check=False,
                                          timeout=60 if file_count > 5 else 2)
-                assert result.returncode == 0 or not any(reserve.iterdir()), result.stderr
+                is_waiting = "after --timeout" in result.stderr and not any(reserve.iterdir())
+                assert result.returncode == 0 or is_waiting, result.stderr
             if file_count == 0:
                 break
         assert file_count == 0

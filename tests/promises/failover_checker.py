@@ -9,8 +9,8 @@ from handle_survival import ENFORCEMENT_PERIOD, explain_failure, explain_timeout
 from office_checker import WRITE_CACHING
 from promise_checker import INFINITY, RELEASE_DEADLINE
 
-# Only some links fail in these. By the known issue directory-lease-breaks-late, a directory's break
-# then waits for their repair or for an eviction.
+# In these, and in a partition of several nodes, no node is cut off from all others. By the known
+# issue directory-lease-breaks-late, a directory's break then waits for a repair or an eviction.
 LINK_FAULT_NAMES = ("partial partition", "one-way partition", "dead record link")
 # Only beside a silent node or a lossy link can a break be up to MAX_STALE_USE_COUNT uses late.
 SILENCE_PATTERN = re.compile("pause|partition|silent|suspicion|packet loss|link|resets")
@@ -95,6 +95,7 @@ def check_directory_leases(operations, files, faults, report):
         excused_count = sum(
             fault.start <= time <= min(fault.end, fault.eviction_time)
             for fault in faults if fault.name in LINK_FAULT_NAMES
+            or fault.name == "partition" and len(fault.lethal_node_ids) > 1
             for time in listing.use_times if time > change.answered)
         has_silence = any(
             SILENCE_PATTERN.search(fault.name) and fault.start <= listing.use_times[-1] + 1

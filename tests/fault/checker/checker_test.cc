@@ -272,6 +272,15 @@ TEST_F(CheckerTest, FailureEndsNoSessionThatAnswersAfterTheNodeHasStopped) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
 }
 
+TEST_F(CheckerTest, NativeSessionCanEndWithTheNodeAtWhichItBegan) {
+  AddOperation(0, 10, 11, {.kind = kFlush}).node = NodeId{1};
+  AddOperation(0, 20, 40, {.kind = kFlush}, Status::kSessionLost);
+  faults.push_back({ToTime(30), ToTime(30), {NodeId{2}}});
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  faults.back().nodes = {NodeId{0}};
+  EXPECT_THAT(GetViolatedRules(), IsEmpty());
+}
+
 TEST_F(CheckerTest, PlannedStopEndsOnlySmbSessions) {
   FailFirstNode(10);
   faults[0].smb_nodes = std::exchange(faults[0].nodes, {});

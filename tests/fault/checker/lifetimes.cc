@@ -41,8 +41,10 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
     }
     if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
     if (answered.send_time > fault.stop_time) continue;
-    end.earliest = std::min(end.earliest, std::max(fault.start_time, answered.send_time));
-    end.latest = std::max(end.earliest, GetDeadline(faults, fault.start_time, process_name));
+    // A node with a lossy link still answers, so it has failed only since its last answer.
+    const Time failure_time = std::max(fault.start_time, answered.send_time);
+    end.earliest = std::min(end.earliest, failure_time);
+    end.latest = std::max(end.earliest, GetDeadline(faults, failure_time, process_name));
     if (is_client_failure) break;
   }
   if (last.kind == OperationKind::kLogOff && end.earliest != kNever) {
@@ -131,6 +133,8 @@ bool ProvesSessionExists(const Operation& operation) {
 bool MayFailSessionNode(const FaultSchedule& faults, const Fault& fault,
                         const Operation& connection, NodeId node) {
   const bool is_smb = connection.protocol == Protocol::kSmb;
+  // A native session returns to the node at which it began, possibly while its request waits.
+  if (!is_smb && fault.nodes.contains(connection.node)) return true;
   if (!connection.can_move)
     return fault.nodes.contains(node) || (is_smb && fault.smb_nodes.contains(node));
   // An SMB session stays on the node that has its address.

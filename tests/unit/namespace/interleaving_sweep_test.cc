@@ -298,14 +298,19 @@ class Execution {
   }
 
   const std::string& GetBlockedCall() const { return blocked_call_; }
+  // Returns true if the failed call was a file's sync or close, which can fail all its writers.
+  bool HasLostWrite() const { return has_lost_write_; }
 
  private:
-  // A failed sync of a file is left out, because it fails all of that file's writers.
-  bool CanInject(Fault fault, const FileCall& call) const {
-    if (ToInteger(call.caller.id) != 0 || call.operation == FileOperation::kClose) return false;
-    if (fault == Fault::kDelay || call.IsModifying()) return true;
-    if (call.operation != FileOperation::kSync) return false;
-    return fault == Fault::kCrash || call.path == "/share" || !call.path.starts_with("/share");
+  // The simulated storage never delays a close.
+  static bool CanInject(Fault fault, const FileCall& call) {
+    if (ToInteger(call.caller.id) != 0) return false;
+    if (call.operation == FileOperation::kClose) return fault >= Fault::kError;
+    return fault == Fault::kDelay || call.IsModifying() || call.operation == FileOperation::kSync;
+  }
+
+  void RecordBlockedCall(const FileCall& call) {
+    blocked_call_ = fmt::format("operation={} path={}", ToInteger(call.operation), call.path);
   }
 
   simulation::Simulation::StallId BlockCall(Fault fault, int call_index) {
@@ -314,11 +319,13 @@ class Execution {
           if (!CanInject(fault, call) || call_count_++ != call_index || fault < Fault::kError) {
             return std::nullopt;
           }
+          RecordBlockedCall(call);
+          has_lost_write_ = !call.IsModifying() && call.path.starts_with("/share/");
           return simulation::FileFault{.is_applied = fault == Fault::kErrorAfterEffect};
         });
     return simulation_.StallStorage([=, this](const FileCall& call) {
       if (!CanInject(fault, call) || call_count_ != call_index) return false;
-      blocked_call_ = fmt::format("operation={} path={}", ToInteger(call.operation), call.path);
+      RecordBlockedCall(call);
       return true;
     });
   }
@@ -376,19 +383,27 @@ class Execution {
   std::vector<OpenFile> readers_;
   int call_count_ = 0;
   std::string blocked_call_;
+  bool has_lost_write_ = false;
 };
 
 // Returns the number of concurrent executions.
 int SweepCalls(const Setup& setup, Fault fault) {
   std::map<std::string_view, Outcome> serial_outcomes;
-  const auto is_serializable = [&](const Outcome& outcome) {
+  const auto is_serializable = [&](const Outcome& outcome, bool has_lost_write) {
+    // The second request's handle can share the loss. Then only the names are determined.
+    const std::size_t error_index = outcome.rest.find(FormatStatus(Status::kUnexpectedIoError));
+    const bool is_loss_shared = has_lost_write && error_index != std::string::npos;
+    const auto select_state = [is_loss_shared](std::string_view state) {
+      return state.substr(is_loss_shared ? state.find(" stored=") : 0);
+    };
     std::vector<std::string_view> orders = {"12C", "21C"};
     if (outcome.first_answer.empty()) orders.emplace_back("2C");
     if (fault == Fault::kCrash) orders.insert(orders.end(), {"1C2", "C2"});
+    if (is_loss_shared && error_index == 0) orders.insert(orders.end(), {"1C", "C"});
     return std::ranges::any_of(orders, [&](std::string_view order) {
       const auto [entry, is_new] = serial_outcomes.try_emplace(order);
       if (is_new) entry->second = Execution(setup).RunSerially(order);
-      return outcome.rest == entry->second.rest &&
+      return select_state(outcome.rest) == select_state(entry->second.rest) &&
              (outcome.first_answer.empty() || outcome.first_answer == entry->second.first_answer);
     });
   };
@@ -396,7 +411,7 @@ int SweepCalls(const Setup& setup, Fault fault) {
     Execution execution(setup);
     const std::optional<Outcome> outcome = execution.RunConcurrently(fault, call_index);
     if (!outcome) return call_index;
-    if (is_serializable(*outcome)) continue;
+    if (is_serializable(*outcome, execution.HasLostWrite())) continue;
     std::string report = fmt::format("actual: {} {}", outcome->first_answer, outcome->rest);
     for (const auto& [order, serial] : serial_outcomes) {
       report += fmt::format("\n{:>6}: {} {}", order, serial.first_answer, serial.rest);

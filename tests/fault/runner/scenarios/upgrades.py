@@ -2,7 +2,7 @@
 
 from ..programs import ScenarioFailure, wait_until
 from ..scenario import register_scenario
-from .handover import NATIVE_LOAD, terminate_node
+from .handover import MOVABLE_LOAD, terminate_node
 
 OLD_PROGRAM, NEW_PROGRAM = "godwitd-instrumented", "godwitd-next-release"
 
@@ -29,7 +29,7 @@ def finalize_upgrade(experiment, node, check=True):
     return experiment.cluster.run_cli(node, "cluster", "finalize-upgrade", check=check)
 
 
-@register_scenario("rolling-upgrade", is_quick=True, load_size=NATIVE_LOAD)
+@register_scenario("rolling-upgrade", is_quick=True, needs_root=True, load_size=MOVABLE_LOAD)
 def upgrade_nodes(experiment):
     """The nodes are upgraded in turn, with crashes and one step back, and the upgrade finalized."""
     first, second, third = experiment.nodes

@@ -1,5 +1,8 @@
 #include "audit/audit_log.h"
 
+#include <fmt/ranges.h>
+
+#include "audit/descriptions.h"
 #include "audit/log_format.h"
 #include "audit/log_reader.h"
 
@@ -133,6 +136,12 @@ bool AuditLog::AdmitEvent(const Event& event) {
 
 Task<persistent::AdminResult> AuditLog::QueryLog(const proto::AuditQueryRequest& query,
                                                  UserAliases aliases) {
+  if (!query.type().empty() && !IsEventType(query.type())) {
+    co_return persistent::FailRequest(
+        Status::kInvalidParameter,
+        "type={:?} is invalid; expected {}, or an administrator's request such as user_set",
+        query.type(), fmt::join(kFixedTypes, ", "));
+  }
   // The other nodes write their latest events meanwhile.
   if (!query.has_position()) co_await SleepFor(environment_.scheduler, 2 * kWriteInterval);
   auto page = co_await storage_.Run([&, members = members_](FileSystem& file_system) {

@@ -99,4 +99,10 @@ std::optional<Event> DescribeRequest(const proto::AdminRequest& request, Status 
   return event;
 }
 
+bool IsEventType(const std::string& type) {
+  const FieldDescriptor* body = proto::AdminRequest::descriptor()->FindFieldByName(type);
+  return body != nullptr ? body->options().GetExtension(proto::idempotency) != proto::READ_ONLY
+                         : std::ranges::count(kFixedTypes, type) > 0;
+}
+
 }  // namespace godwit::audit

@@ -17,4 +17,7 @@ std::string DescribeUpdate(const access::DescriptorUpdate& update);
 // request that only reads, and for the contents of the applications' databases.
 std::optional<Event> DescribeRequest(const proto::AdminRequest& request, Status status);
 
+// Returns true if an event can have this type.
+bool IsEventType(const std::string& type);
+
 }  // namespace godwit::audit

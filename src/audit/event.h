@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,10 @@ inline constexpr std::string_view kWriteType = "write";
 inline constexpr std::string_view kAttributesType = "set_attributes";
 
 inline constexpr std::string_view kBlockedType = "blocked";
+// The other types are the names of an administrator's requests.
+inline constexpr auto kFixedTypes = std::to_array<std::string_view>(
+    {kCreateType, kWriteType, kAttributesType, kBlockedType, "logon", "change_rate", "delete",
+     "cancel_delete", "rename", "link", "set_acl", "backup_open", "node_start", "gap"});
 
 // One line of the audit log; docs/audit.md lists the types. A field that does not apply is empty.
 struct Event {

@@ -38,6 +38,12 @@ def test_every_spelling_of_a_path_or_user_matches(start_cluster, connect):
         assert len(query_log(cluster, "--user", user, "--type", "delete")) == 3
 
 
+def test_misspelled_type_is_an_error(cluster):
+    result = cluster.run_cli("audit", "--type", "deletion", check=False)
+    assert result.returncode == 2
+    assert 'type="deletion" is invalid' in result.stderr and " delete," in result.stderr
+
+
 def test_removed_events_are_a_gap_in_their_own_period(start_cluster, connect):
     cluster = start_cluster(1, arguments=["--set", "audit.max_size_mib=1"])
     session = connect(cluster)

@@ -10,12 +10,12 @@ from time import monotonic
 
 from desktop_client import OPEN_IF, DesktopClient, StatusError, get_status, run_concurrently
 from promise_cluster import get_node_host, get_public_host
-from smb.raw_client import EXCLUSIVE, UNLOCK, Status
+from smb.raw_client import EXCLUSIVE, UNLOCK, Command, Status
 
 DESKTOPS_PER_DATABASE = 50
 VALUE_SIZE = 8
 UPLOAD_BLOCK = bytes(1 << 20)
-MEAN_IDLE_TIME = 10  # Seconds between two edits of one desktop.
+REFUSAL = Status.INSUFFICIENT_RESOURCES  # The manual allows it while uploads fill the memory.
 WAITER_COUNT = 20
 CONTENDED_DESKTOP_COUNT = 25  # Per check, of which a conflicting open breaks the leases.
 
@@ -84,12 +84,15 @@ class Desktop:
             self.is_idle = True
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(self.client.loss.wait(),
-                                       self._random.expovariate(1 / MEAN_IDLE_TIME))
+                                       self._random.expovariate(1 / self.load.edit_interval))
             self.is_idle = False
             try:
                 if self.load.is_active or self.client.loss.is_set():
                     await self._edit_file(self._random.choice(self.files))
             except (ConnectionError, StatusError) as error:
+                if self.load.upload_barrier and getattr(error, "status", None) == REFUSAL:
+                    self.load.statistics["refusals"] += 1
+                    continue
                 self.report_error(error)
                 await self._reconnect()
 
@@ -100,14 +103,17 @@ class Desktop:
         self.client.reset_connection()
 
     async def upload_file(self, block_count):
-        """Sends all writes at once, as a copy does. The manual allows their refusal."""
+        """Sends all writes at once, as a copy does."""
         try:
             file_id = await self.client.open_file(f"{self.directory}/upload", disposition=OPEN_IF)
             await self.load.upload_barrier.wait()
             for status in await asyncio.gather(
                     *(get_status(self.client.write_data(file_id, 0, UPLOAD_BLOCK))
                       for _ in range(block_count))):
-                self.load.statistics["refused_writes"] += status != Status.SUCCESS
+                if status == REFUSAL:
+                    self.load.statistics["refusals"] += 1
+                elif status != Status.SUCCESS:
+                    raise StatusError(Command.WRITE, status)
             await self.client.close_file(file_id)
         except (ConnectionError, StatusError) as error:
             self.report_error(error)
@@ -179,12 +185,10 @@ class Desktop:
 class DesktopLoad:
     """`desktop_count` desktops at the loaded node's addresses, and a twenty-fifth at the peer's."""
 
-    def __init__(self, cluster, desktop_count, handle_count, user_count):
-        self.cluster = cluster
+    def __init__(self, cluster, desktop_count, handle_count, user_count, edit_interval):
+        self.cluster, self.edit_interval = cluster, edit_interval
         self.users = [f"user{index}" for index in range(user_count)]
         self.is_active = False
-        self.violations, self.statistics = collections.Counter(), collections.Counter()
-        self.grant_times = []  # Of the waiters, since `reset_results`.
         node_ids = ([cluster.loaded_node.id] * desktop_count
                     + [cluster.peer.id] * -(-desktop_count // 25))
         self.desktops = [
@@ -193,9 +197,14 @@ class DesktopLoad:
                 handle_count // desktop_count) for index, node_id in enumerate(node_ids)]
         self._random = random.Random(0)
         self._contenders, self._tasks, self._waiters = {}, [], {}
+        self.reset_results()
 
     def report_violation(self, description):
         self.violations[description] += 1
+
+    def report_delay(self, description):
+        """For a missed deadline, which a loaded host can cause too."""
+        self.delays.append(description)
 
     def record_maximum(self, name, value):
         self.statistics[name] = max(self.statistics[name], round(value, 1))
@@ -205,7 +214,8 @@ class DesktopLoad:
 
     def reset_results(self):
         self.violations, self.statistics = collections.Counter(), collections.Counter()
-        self.grant_times = []
+        self.upload_barrier = None  # It exists in an event with uploads.
+        self.delays, self.grant_times = [], []  # The grants are those of the waiters.
         for desktop in self.desktops:
             desktop.allowed_loss, desktop.client.max_latency = Loss.NOTHING, 0
 

@@ -46,10 +46,13 @@ class FuseStorage:
         """Returns the path of the node's mount."""
         return self._start_server(node_id, self._directory / f"mount{node_id}")
 
+    def expect_fence(self, node_id):
+        """Excludes the node's mount from `mounts` until it is replaced."""
+        self._fenced_mount = self._mounts_by_node.pop(node_id)
+
     def replace_fenced_mount(self, node_id):
-        mount = self._mounts_by_node[node_id]
-        mount.process.kill()
-        run_command("umount", "--lazy", "--no-canonicalize", mount.mount_point)
+        self._fenced_mount.process.kill()
+        run_command("umount", "--lazy", "--no-canonicalize", self._fenced_mount.mount_point)
         self.add_mount(node_id)
 
     def _start_server(self, node_id, mount_point):
@@ -101,8 +104,10 @@ class SingleHostStorage(FuseStorage):
         if node_id == 0:
             self._start_server(node_id, self._directory / "cluster/storage")
 
-    def replace_fenced_mount(self, node_id):
+    def expect_fence(self, node_id):
         """No mount is fenced."""
+
+    replace_fenced_mount = expect_fence
 
 
 class CephFuseStorage:
@@ -126,6 +131,9 @@ class CephFuseStorage:
         mount_point = self._directory / f"mount{node_id}"
         self._ceph.mount_client(f"node{node_id}", mount_point, ["--client_oc=false"])
         return mount_point / "godwit"
+
+    def expect_fence(self, node_id):
+        """No other method uses a node's mount."""
 
     def replace_fenced_mount(self, node_id):
         self._ceph.unmount_client(f"node{node_id}")
@@ -184,7 +192,7 @@ class LimitCluster(Cluster):
             self.run_cli(node, "user", "import", path, timeout=COMMAND_TIMEOUT).check_returncode()
 
         with ThreadPoolExecutor() as executor:
-            list(executor.map(import_users, self.nodes))
+            list(executor.map(import_users, self.nodes[:len(users)]))
         self.run_checked("share", "access", "data", "*", "write")
         self.add_share("second")
 

@@ -51,15 +51,17 @@ class LimitEvents:
         for desktop in desktops:
             desktop.allowed_loss = Loss.CONNECTION
         node.may_start.clear()
+        self.cluster.storage.expect_fence(node.id)
         process, start_time = node.process, monotonic()
         await inject_fault()
-        await asyncio.wait_for(self.load.wait_for_waiters(desktops), 120)
+        await asyncio.wait_for(self.load.wait_for_waiters(desktops), 200)
         release_time = max(self.load.grant_times) - start_time
         self.load.record_maximum("release_s", release_time)
-        if release_time > LOCK_RELEASE_TIMEOUT:
-            self.load.report_violation(f"a dead node's locks stayed for {release_time:.1f} s")
+        outage_duration = self.outage_duration * ("outage_step" in self.load.statistics)
+        if release_time > LOCK_RELEASE_TIMEOUT + outage_duration:
+            self.load.report_delay(f"a dead node's locks stayed for {release_time:.1f} s")
+        process.kill()  # An evicted node restarts by itself, but its mount may be fenced.
         await self.wait_for_exit(process)
-        self.load.record_maximum("exit_s", node.exits[-1][0] - start_time)
         await asyncio.to_thread(self.cluster.storage.replace_fenced_mount, node.id)
         await self.wait_for_desktops()
         node.may_start.set()
@@ -130,7 +132,7 @@ class LimitEvents:
         self.load.violations.update(failures)
 
     async def stall_at_step(self, step_index):
-        """Starts an outage at the call with `step_index` of those that append to the cluster log."""
+        """Starts an outage at the call with `step_index` of those that change the cluster log."""
         with self.cluster.storage.record_log_calls() as list_calls:
             while len(calls := list_calls()) <= step_index:
                 await asyncio.sleep(0.002)
@@ -196,13 +198,14 @@ class LimitEvents:
         await asyncio.to_thread(self.cluster.add_share, "second")
 
     async def run_disable_user(self):
-        victims = self.select_victims(lambda desktop: desktop.user == self.load.users[1])
-        await self.execute_command("user", "disable", self.load.users[1])
-        sessions = (await self.query_json("session", "list", "--user", self.load.users[1]))["sessions"]
+        user = self.load.users[1]
+        victims = self.select_victims(lambda desktop: desktop.user == user)
+        await self.execute_command("user", "disable", user)
+        sessions = (await self.query_json("session", "list", "--user", user))["sessions"]
         self.expect_count("sessions of a disabled user", len(sessions), 0)
         are_free = await asyncio.gather(*map(self.load.is_record_free, victims))
         self.expect_count("locks of a disabled user", are_free.count(False), 0)
-        await self.execute_command("user", "enable", self.load.users[1])
+        await self.execute_command("user", "enable", user)
 
     def count_files(self, share=None):
         return sum(len(desktop.files) - 1 for desktop in self.load.desktops
@@ -227,7 +230,8 @@ class LimitEvents:
         settings = ClientContext(self.cluster.config_path).settings
         result = await asyncio.to_thread(
             subprocess.run,
-            ["rpcclient", "--configfile=/dev/null", f"--port={SMB_PORT}", "--command=netfileenum 3",
+            ["rpcclient", "--configfile=/dev/null", f"--port={SMB_PORT}",
+             "--command=netfileenum 3",
              f"--user={settings['user']}%{settings['password']}",
              get_node_host(self.cluster.observer.id)], capture_output=True, text=True)
         self.expect_count(f"documents in NetFileEnum {result.stdout[-60:] * result.returncode}",

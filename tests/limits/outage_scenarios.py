@@ -11,7 +11,7 @@ from desktop_client import OPEN_IF, DesktopClient, StatusError, get_status
 from promise_cluster import get_public_host
 from smb.raw_client import EXCLUSIVE, UNLOCK, Status
 
-USER = "user0"
+USER = "contender"
 HOST, OTHER_HOST = get_public_host(1), get_public_host(2)
 # From the start of the outage to that of the step, in seconds. A node's lease ends after 3 s.
 STEP_OFFSETS = (-0.15, -0.1, -0.06, -0.03, 0.2, 2.7, 5)

@@ -3,7 +3,7 @@
 Every handle and lock must survive unless the manual allows its end, a dead node's locks must be
 released within 15 s, and no healthy node may be evicted. It prints one line of JSON per event.
 On FUSE, EVENT@N starts a storage outage at the event's call with index N on the cluster log.
-Run it as root. The exit status is 1 after a violation.
+Run it as root. The exit status is 1 after a violation or a delay.
 """
 
 import argparse
@@ -28,6 +28,7 @@ from limit_cluster import start_limit_cluster  # noqa: E402
 from limit_events import LimitEvents  # noqa: E402
 
 DESKTOP_TIMEOUT = 60  # Seconds after which Windows gives up a request.
+FENCE_PATTERN = r"running the fence agent for node (\d+)"
 BACKUP_DELAY = 3.5  # After it, each durable handle has all its backups.
 
 
@@ -36,7 +37,7 @@ def check_nodes(events, start_time):
     for node_id in cluster.list_evicted_ids(start_time) - events.failed_node_ids:
         if node_id not in events.stopped_node_ids:
             load.report_violation(f"node {node_id} was evicted")
-    for event_time, _, node_id in cluster.list_log_events(r"running the fence agent for node (\d+)"):
+    for event_time, _, node_id in cluster.list_log_events(FENCE_PATTERN):
         if event_time >= start_time and int(node_id) not in events.failed_node_ids:
             load.report_violation(f"node {node_id} was fenced")
     for node in cluster.nodes:
@@ -59,7 +60,6 @@ async def run_event(load, name, options):
     event_time = monotonic()
     event_name, _, step_index = name.partition("@")
     outage = asyncio.create_task(events.stall_at_step(int(step_index))) if step_index else None
-    await asyncio.sleep(0)
     try:
         try:
             await getattr(events, f"run_{event_name}")()
@@ -79,26 +79,27 @@ async def run_event(load, name, options):
             load.record_maximum("max_latency_s", desktop.client.max_latency)
         outage_duration = options.outage if outage or "stall" in name else 0
         if load.statistics["max_latency_s"] > DESKTOP_TIMEOUT + outage_duration:
-            load.report_violation(f"a request took over {DESKTOP_TIMEOUT} s")
+            load.report_delay(f"a request took over {DESKTOP_TIMEOUT} s")
         with cluster.storage.suspend_delay():
             await load.check_state()
     except Exception as error:
         load.report_violation(f"the cluster has not recovered: {error!r}"[:600])
         result["is_fatal"] = True
     check_nodes(events, start_time)
-    return result | {"violations": load.violations, **load.statistics,
+    return result | {"violations": load.violations, "delays": load.delays, **load.statistics,
                      "load_average": round(os.getloadavg()[0])}
 
 
 async def run_events(cluster, names, options):
-    load = DesktopLoad(cluster, options.desktops, options.handles, options.users)
+    load = DesktopLoad(cluster, options.desktops, options.handles, options.users,
+                       options.edit_interval)
     with cluster.storage.suspend_delay():
         await load.start_desktops()
     is_correct = True
     for name in names:
         result = await run_event(load, name, options)
         print(json.dumps(result), flush=True)
-        is_correct &= not result["violations"]
+        is_correct &= not result["violations"] and not result["delays"]
         if "is_fatal" in result:
             break
     return is_correct
@@ -111,6 +112,8 @@ def parse_options():
     parser.add_argument("--desktops", type=int, default=1250, help="of the loaded node")
     parser.add_argument("--handles", type=int, default=5000, help="of the loaded node")
     parser.add_argument("--users", type=int, default=12, help="the desktops take them in turn")
+    parser.add_argument("--edit-interval", type=float, default=10,
+                        help="mean seconds between two edits of one desktop")
     parser.add_argument("--set", action="append", default=[], help="a setting of every node")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--addresses-per-node", type=int, default=1)
@@ -135,7 +138,8 @@ def main():
         finally:
             for node in cluster.nodes if options.log_directory else ():
                 options.log_directory.mkdir(parents=True, exist_ok=True)
-                shutil.copy(node.directory / "godwitd.log", options.log_directory / f"{node.id}.log")
+                shutil.copy(node.directory / "godwitd.log",
+                            options.log_directory / f"{node.id}.log")
 
 
 if __name__ == "__main__":

@@ -1,13 +1,13 @@
 #include "frontend/smb/connection_mover.h"
 
 #include <set>
-#include <thread>
 
 #include <absl/functional/function_ref.h>
 
 #include "base/progress.h"
 #include "frontend/smb/connection_state.h"
 #include "platform/network/tcp_repair.h"
+#include "platform/runtime/helper_threads.h"
 
 namespace godwit::frontend::smb {
 namespace {
@@ -18,16 +18,10 @@ void RunForEachSocket(std::size_t socket_count, absl::FunctionRef<void(std::size
   constexpr std::size_t kSocketsPerThread = 64;
   constexpr std::size_t kMaxThreadCount = 8;
   const std::size_t thread_count = std::min(socket_count / kSocketsPerThread + 1, kMaxThreadCount);
-  std::vector<std::jthread> threads;
-  threads.reserve(thread_count);
-  for (std::size_t first = 0; first < thread_count; ++first) {
-    threads.emplace_back([=] {
-      for (std::size_t index = first; index < socket_count; index += thread_count) {
-        run(index);
-        CountBulkStep();
-      }
-    });
-  }
+  platform::RunOnHelperThreads(socket_count, thread_count, [run](std::size_t index) {
+    run(index);
+    CountBulkStep();
+  });
 }
 
 struct MovingConnection {

@@ -13,6 +13,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include "platform/runtime/helper_threads.h"
 #include "platform/runtime/unique_descriptor.h"
 #include "platform/storage/linux_file_system.h"
 #include "platform/storage/unsynced_descriptors.h"
@@ -59,18 +60,8 @@ SystemResult<std::vector<OpenFile>> ListOpenFiles() {
 }
 
 void VisitConcurrently(const std::vector<OpenFile>& files, const auto& visit) {
-  std::atomic<std::size_t> next_index = 0;
-  const auto visit_files = [&] {
-    for (std::size_t index = next_index++; index < files.size(); index = next_index++)
-      visit(files[index]);
-  };
-  std::vector<std::jthread> threads;
-  try {
-    while (threads.size() + 1 < std::min(files.size(), kMaxThreadCount))
-      threads.emplace_back(visit_files);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads suffice.
-  }
-  visit_files();
+  RunOnHelperThreads(files.size(), kMaxThreadCount,
+                     [&](std::size_t index) { visit(files[index]); });
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "platform/tls/openssl_cryptography.h"
 
-#include <thread>
-
 #include <boost/endian/conversion.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <openssl/evp.h>
@@ -11,6 +9,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "platform/runtime/helper_threads.h"
 #include "platform/tls/openssl.h"
 #include "platform/tls/random.h"
 
@@ -74,13 +73,13 @@ std::string OpenSslCryptography::GenerateRandomBytes(std::size_t size) {
 std::string OpenSslCryptography::DeriveKey(std::string_view password, std::string_view salt) {
   std::string key(kKeySize, '\0');
   // A new thread, because an unprivileged one cannot restore its priority.
-  std::thread([&] {
-    setpriority(PRIO_PROCESS, gettid(), kHashThreadNiceValue);
+  RunOnHelperThreads(1, 1, [&, caller_id = gettid()](std::size_t /*index*/) {
+    if (gettid() != caller_id) setpriority(PRIO_PROCESS, gettid(), kHashThreadNiceValue);
     GODWIT_CHECK(EVP_PBE_scrypt(password.data(), password.size(), ToUnsigned(salt), salt.size(),
                                 kScryptCost, kScryptBlockSize, /*p=*/1, kScryptMemoryLimit,
                                 ToUnsigned(key.data()), key.size()) == 1,
                  "scrypt failed: {}", TakeOpenSslError());
-  }).join();
+  });
   return key;
 }
 

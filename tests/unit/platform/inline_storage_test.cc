@@ -4,10 +4,10 @@
 #include <thread>
 
 #include <gtest/gtest.h>
-#include <pthread.h>
 #include <sys/fsuid.h>
 
 #include "effects/wait_queue.h"
+#include "unit/platform/thread_limit.h"
 
 namespace godwit::platform {
 namespace {
@@ -129,18 +129,11 @@ TEST_F(InlineStorageTest, LoopStopsWhileThePrimaryThreadIsBlocked) {
 }
 
 TEST_F(InlineStorageTest, LoopContinuesAfterABlockedJobIfNoThreadCanStart) {
-  pthread_attr_t original_attributes;
-  pthread_attr_t attributes;
-  ASSERT_EQ(pthread_getattr_default_np(&original_attributes), 0);
-  ASSERT_EQ(pthread_attr_init(&attributes), 0);
-  ASSERT_EQ(pthread_attr_setstacksize(&attributes, std::size_t{1} << 60), 0);
   RunOnLoop([&]() -> Task<> {
     const pid_t primary_thread_id = gettid();
-    pthread_setattr_default_np(&attributes);
-    EXPECT_THROW(std::thread([] {}).join(), std::system_error);
+    const ThreadLimit limit;
     EXPECT_TRUE(co_await ProbeIsInline(JobLength::kShort, 25 * InlineStorage::kWatchdogTimeout));
     EXPECT_EQ(gettid(), primary_thread_id);
-    pthread_setattr_default_np(&original_attributes);
   });
 }
 

@@ -3,6 +3,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <gtest/gtest.h>
 
+#include "unit/platform/thread_limit.h"
+
 namespace godwit::platform {
 namespace {
 
@@ -15,6 +17,13 @@ TEST(OpenSslCryptographyTest, HashesAreStable) {
             "4bc0fd507e93a600768021341ec726c57c00cb55a4702a1650131365500cf471");
   EXPECT_EQ(hex_lower(cryptography.ComputeKeyedHashes("data").front()),
             "87c6accc33dcbdafdfc8e35ffb8ea2d9879679a4a5db8cb735056bf3fe0c46ee");
+}
+
+TEST(OpenSslCryptographyTest, DerivesAKeyAtTheThreadLimit) {
+  OpenSslCryptography cryptography({"secret"});
+  const std::string expected = cryptography.DeriveKey("password", "salt");
+  const ThreadLimit limit;
+  EXPECT_EQ(cryptography.DeriveKey("password", "salt"), expected);
 }
 
 TEST(OpenSslCryptographyTest, OnlyTheSameSecretUnsealsTheNtHash) {

@@ -37,4 +37,4 @@ releases the lease file's lock last. `ExitMarker` shows the peers that the threa
 |---|---|
 | Fewer cached descriptors on FUSE | Every reopen costs calls, and any bound fails at some latency |
 | A helper process that shares the descriptor table, and closes it concurrently | A supervisor kills it too, and `execve` unshares the table |
-| A lock that the first close releases | Chosen. It counts only after the lease's end, and not if the process was killed between a write and its flush, because [a remaining close would apply that write](bugs/killed-node-flushes-after-its-proof.md) |
+| A lock that the first close releases | Chosen. It counts only after the lease's end, and not if the process was killed between a write that the storage may buffer and its flush, because [a remaining close would apply that write](bugs/killed-node-flushes-after-its-proof.md) |

@@ -116,6 +116,7 @@ enum class IoMode : std::uint8_t {
 enum class Coherence : std::uint8_t {
   kEnforced,  // A short read revalidates the file's size; a write is followed by PublishWrites.
   kSkipped,
+  kInherent,  // Only for a write. As kSkipped, on storage that is known not to buffer it.
 };
 
 enum class RenameMode : std::uint8_t {

@@ -5,6 +5,8 @@ import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pytest
+
 from local_cluster import wait_until
 from test_network_storage import mount_caching_file_system
 
@@ -40,17 +42,24 @@ def test_exit_closes_many_files_concurrently(start_slow_cluster, connect):
         closes.wait_until_blocked(10)
 
 
-def test_locks_are_released_while_a_killed_node_closes_its_files(start_slow_cluster, connect):
+@pytest.mark.parametrize("is_writing", [False, True], ids=["idle", "writing"])
+def test_locks_are_released_while_a_killed_node_closes_its_files(start_slow_cluster, connect,
+                                                                 is_writing):
     cluster, storage = start_slow_cluster()
     session = connect(cluster, 1)
     holder = session.open("data", "database", "rw", "rw", "create")
     holder.lock(0, 1)
-    open_files(session)
+    handles = open_files(session)
     waiter = connect(cluster, 2).open("data", "database", "rw", "rw").lock_async(0, 1)
     assert waiter.wait_until_queued(30)
     pid = cluster.get_node_status(1)["pid"]
-    with storage.add_rule("flush", path=f"data/file{FILE_COUNT - 1}", block=True) as close:
-        os.kill(pid, signal.SIGKILL)
+    close = storage.add_rule("flush", path=f"data/file{FILE_COUNT - 1}", block=True)
+    with ThreadPoolExecutor() as pool, close:
+        with storage.add_rule("write", path="data/file0", block=True) as write:
+            if is_writing:
+                pool.submit(handles[0].write, 0, b"data")
+                write.wait_until_blocked()
+            os.kill(pid, signal.SIGKILL)
         close.wait_until_blocked()
         waiter.result(60)
         assert Path(f"/proc/{pid}").exists()

@@ -269,9 +269,12 @@ Task<Result<std::size_t>> DataJobs::ReadData(CachedDescriptor& entry, std::uint6
 
 Task<Status> DataJobs::WriteData(CachedDescriptor& entry, std::uint64_t offset,
                                  std::string_view data) {
+  const Coherence coherence = entry.handle.tree->root->mount.HasSynchronousWrites()
+                                  ? Coherence::kInherent
+                                  : Coherence::kSkipped;
   return ChangeRange(entry, {offset, data.size()}, data,
-                     [offset, data](FileSystem& file_system, Descriptor file) {
-                       return file_system.WriteFile(file, offset, data, Coherence::kSkipped);
+                     [offset, data, coherence](FileSystem& file_system, Descriptor file) {
+                       return file_system.WriteFile(file, offset, data, coherence);
                      });
 }
 

@@ -427,9 +427,10 @@ class LinuxFileSystem final : public FileSystem {
                            Coherence coherence) override {
     const CachedStatus cached = GetCachedStatus(file);
     const bool is_on_fuse = cached.mount_type.starts_with("fuse");
+    const bool may_be_buffered = is_on_fuse && coherence != Coherence::kInherent;
     const auto write = [&] {
       return RunTransfer(file, data.size(), [&] {
-        if (is_on_fuse && lease_guard_ != nullptr && !std::exchange(has_unpublished_write_, true))
+        if (may_be_buffered && lease_guard_ && !std::exchange(has_unpublished_write_, true))
           lease_guard_->GetUnpublishedWrites().AddThread();
         return WriteAll(file, offset, data);
       });

@@ -51,6 +51,23 @@ With `memory_budget_mib = 1024` and one user:
 The estimates are above the measured sizes on one node: 500,000 handles took 170 MiB more than an idle
 node (357 bytes each), a million locks 134 MiB, and 163,840 waiting requests 434 MiB (2.8 KiB each).
 
+## Large frames
+
+The three levels ignored that a frame's input is allocated before its request can be refused. With many users, that input took the last free memory, and
+[reset nearly every uploader](bugs/uploads-reset-connections.md).
+
+| Option | Result |
+|---|---|
+| Reset only clients that have stalled in a frame | No bound on what arrives before the timeout |
+| Discard the body of a request that will be refused | Its signature needs the whole frame |
+| A fixed pool of input buffers, which the I/O threads share | Slow or stalled clients of one user would take all |
+| The record loop admits each frame above 128 KiB, and its rest waits in the kernel | Chosen. It uses the users' accounts, and turns most refusals into delays |
+
+Frames leave a quarter of the budget free, so that opens and reads are not refused beside uploads. Memory can stay full, as beside a blocked file, and a waiting frame
+blocks its connection's echoes and unlocks. So one frame per 10 ms is admitted anyway, and its request runs or is refused. A user has one such frame at a time, or its
+incomplete frames would take the whole budget. While the whole node lacks memory, that begins only after 5 s without progress. Without this delay, the 3 s from the start of an outage to the
+end of the lease admitted 300 frames, and 194 of 800 writes were refused at a budget of 256 MiB.
+
 ## The largest requests
 
 Each request type was sent at ten times its usual size or at its limit, to one node.

@@ -32,6 +32,7 @@ godwit_add_library(sessions
     ntlm_renewer.cc
     private_directories.cc
     request_withdrawer.cc
+    requests/frame_queue.cc
     requests/node_budget.cc
     requests/replay_log.cc
     requests/request_scheduler.cc

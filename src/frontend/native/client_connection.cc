@@ -472,6 +472,11 @@ void ClientConnection::UpdateFlowControl() {
   }
 }
 
+std::shared_ptr<void> ClientConnection::ReserveFrame(std::size_t byte_count, Callback admit) {
+  return session_ ? session_->GetRequestWindow().ReserveFrame(byte_count, std::move(admit))
+                  : Handler::ReserveFrame(byte_count, std::move(admit));
+}
+
 void ClientConnection::EndSessionAfterOverflow() {
   if (session_) server_.sessions.AbandonSession(*session_);
   HandleDetached();

@@ -50,6 +50,7 @@ class ClientConnection final
   using RequestPointer = std::unique_ptr<DecodedRequest>;
 
   void HandleBufferChange() override { UpdateFlowControl(); }
+  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) override;
   void HandleClosed(const platform::CloseReason& reason) override;
   void SendResponse(std::string_view head, std::string_view tail) override;
   void HandleDetached() override;

@@ -167,6 +167,9 @@ class ClientConnection final
 
   void HandleRequests(std::unique_ptr<RequestFrame> frame) override;
   void HandleBufferChange() override { UpdateFlowControl(); }
+  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) override {
+    return request_window_.ReserveFrame(byte_count, std::move(admit));
+  }
   void HandleClosed(std::string_view protocol_error) override;
 
   // Shared with the I/O loop.

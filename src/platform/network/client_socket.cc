@@ -113,6 +113,11 @@ class SplitSocket final : public ClientSocket {
       if (used_credit_count_ < kCreditCount) connection_->ResumeReading();
     }
 
+    void AdmitFrame() {
+      admission_ = Admission::kGranted;
+      connection_->ResumeReading();
+    }
+
     void Abort() { connection_->Abort(); }
     DetachedSocket Detach() { return connection_->Detach(); }
 
@@ -122,7 +127,10 @@ class SplitSocket final : public ClientSocket {
     }
 
    private:
+    enum class Admission : std::uint8_t { kNone, kRequested, kGranted };
+
     void HandleFrame(std::string_view payload) override {
+      admission_ = Admission::kNone;
       const std::size_t credit_count =
           is_in_lockstep_ ? kCreditCount : std::max(payload.size(), kMinFrameCreditCount);
       used_credit_count_ += credit_count;
@@ -131,9 +139,17 @@ class SplitSocket final : public ClientSocket {
       PostEvent({decoder_(payload), payload.size(), credit_count});
     }
 
-    void HandleInputGrowth() override {
+    void HandleInputGrowth(std::size_t frame_size) override {
+      if (admission_ == Admission::kGranted) return;
       const std::size_t capacity =
           connection_->GetBufferedByteCount() - connection_->GetUnsentByteCount();
+      if (frame_size > kMaxLockstepFrameSize) {
+        connection_->PauseReading();
+        if (std::exchange(admission_, Admission::kRequested) == Admission::kRequested) return;
+        return loop_.PostToOwner([&owner = owner_, capacity, frame_size] {
+          owner.HandleLargeFrame(capacity, frame_size);
+        });
+      }
       if (std::exchange(reported_capacity_, capacity) == capacity) return;
       loop_.PostToOwner([&owner = owner_, capacity] { owner.HandleInputGrowth(capacity); });
     }
@@ -166,6 +182,7 @@ class SplitSocket final : public ClientSocket {
     std::size_t used_credit_count_ = 0;
     std::size_t unreported_byte_count_ = 0;
     std::size_t reported_capacity_ = 0;
+    Admission admission_ = Admission::kNone;  // Of the incomplete frame.
     bool is_in_lockstep_ = false;
   };
 
@@ -184,12 +201,14 @@ class SplitSocket final : public ClientSocket {
     usage_.connections.erase(this);
     loop_.RemoveSocket();
     queue_.clear();
+    frame_reservation_ = nullptr;
     return std::exchange(handler_, nullptr);
   }
 
   void HandleEvent(Event event) {
     if (handler_ == nullptr) return;
     partial_frame_capacity_ = 0;
+    frame_reservation_ = nullptr;
     if (!is_paused_ && queue_.empty()) return DeliverEvent(std::move(event));
     queued_byte_count_ += event.byte_count;
     queue_.push_back(std::move(event));
@@ -226,6 +245,16 @@ class SplitSocket final : public ClientSocket {
     if (handler_ != nullptr) handler_->HandleBufferChange();
   }
 
+  void HandleLargeFrame(std::size_t capacity, std::size_t frame_size) {
+    if (handler_ == nullptr) return;
+    partial_frame_capacity_ = capacity;
+    frame_reservation_ = handler_->ReserveFrame(frame_size, [this] {
+      partial_frame_capacity_ = 0;
+      loop_.Post([this] { io_.AdmitFrame(); });
+    });
+    handler_->HandleBufferChange();
+  }
+
   void HandleDrained(std::size_t byte_count) {
     unsent_byte_count_ -= byte_count;
     if (handler_ != nullptr) handler_->HandleBufferChange();
@@ -243,6 +272,7 @@ class SplitSocket final : public ClientSocket {
   std::size_t unsent_byte_count_ = 0;
   std::size_t partial_frame_capacity_ = 0;
   std::size_t queued_byte_count_ = 0;
+  std::shared_ptr<void> frame_reservation_;
   std::list<Event> queue_;  // What has arrived during a pause.
   const Endpoint local_endpoint_;
   const Endpoint remote_endpoint_;

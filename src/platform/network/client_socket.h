@@ -44,6 +44,14 @@ class ClientSocket {
 
     // The input has grown, or the output has drained.
     virtual void HandleBufferChange() = 0;
+    // A frame above kMaxLockstepFrameSize has begun. Its rest stays in the kernel until `admit`
+    // runs. The socket keeps the result until the frame is complete, and does not count the frame
+    // in GetBufferedByteCount meanwhile. `admit` may run only until the result is destroyed. This
+    // method must not destroy the socket.
+    virtual std::shared_ptr<void> ReserveFrame(std::size_t /*byte_count*/, Callback admit) {
+      admit();
+      return nullptr;
+    }
     // The last call.
     virtual void HandleClosed(const CloseReason& reason) = 0;
   };

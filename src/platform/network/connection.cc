@@ -300,12 +300,13 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       }
       const std::size_t frame_size = kFrameHeaderSize + payload_size;
       if (bytes.size() < frame_size) {
-        // One allocation holds the rest of a large frame and the later bytes of its last chunk.
-        if (frame_size > kChunkSize) input_.ReserveBytes(frame_size - bytes.size() + kChunkSize);
         if (frame_size > kMinLargeFrameSize &&
-            !CallHandler([&] { handler_.HandleInputGrowth(); })) {
+            !CallHandler([&] { handler_.HandleInputGrowth(frame_size); })) {
           return false;
         }
+        // One allocation holds the rest of a large frame and the later bytes of its last chunk.
+        if (frame_size > kChunkSize && !is_paused_)
+          input_.ReserveBytes(frame_size - bytes.size() + kChunkSize);
         break;
       }
       const std::string_view payload = bytes.substr(kFrameHeaderSize, payload_size);

@@ -68,8 +68,8 @@ class Connection {
     virtual void HandleConnected() {}
     // `payload` is valid during the call, while the connection exists.
     virtual void HandleFrame(std::string_view payload) = 0;
-    // The input buffer has grown for a large frame that is incomplete.
-    virtual void HandleInputGrowth() {}
+    // More of a large frame has arrived. A pause defers the allocation of the buffer for its rest.
+    virtual void HandleInputGrowth(std::size_t /*frame_size*/) {}
     // The unsent byte count has returned to zero.
     virtual void HandleDrained() {}
     // The last call. The socket is already closed.

@@ -57,12 +57,22 @@ void ResourceCharge::Adjust(Resource resource, std::ptrdiff_t difference) {
 
 UserQueuePointer ResourceCharge::GetUserQueue() const { return {account_, &account_->queue}; }
 
-MemoryPressure ResourceCharge::GetMemoryPressure() const {
-  const std::size_t used_bytes = account_->amounts[ToInteger(Resource::kMemoryBytes)];
-  const std::size_t free_bytes = account_->budget->GetFreeAmount(Resource::kMemoryBytes);
+NodeBudget& ResourceCharge::GetBudget() const { return *account_->budget; }
+
+MemoryPressure ResourceCharge::GetMemoryPressure(std::size_t further_bytes) const {
+  const std::size_t used_bytes =
+      account_->amounts[ToInteger(Resource::kMemoryBytes)] + further_bytes;
+  std::size_t free_bytes = account_->budget->GetFreeAmount(Resource::kMemoryBytes);
+  free_bytes -= std::min(free_bytes, further_bytes);
   if (used_bytes <= free_bytes / 2) return MemoryPressure::kNone;
   if (used_bytes <= free_bytes) return MemoryPressure::kHigh;
   return used_bytes <= 2 * free_bytes ? MemoryPressure::kFull : MemoryPressure::kExceeded;
+}
+
+bool ResourceCharge::IsExhaustingMemory() const {
+  return GetMemoryPressure() == MemoryPressure::kExceeded &&
+         account_->amounts[ToInteger(Resource::kMemoryBytes)] >
+             account_->budget->GetCapacity(Resource::kMemoryBytes) / 2;
 }
 
 bool ResourceCharge::CheckAvailable(Resource resource, std::size_t count) const {

@@ -11,6 +11,7 @@
 #include "effects/environment.h"
 #include "identity/user.h"
 #include "sessions/limits.h"
+#include "sessions/requests/frame_queue.h"
 #include "sessions/requests/request_scheduler.h"
 
 namespace godwit::sessions {
@@ -22,7 +23,7 @@ enum class MemoryPressure : std::uint8_t {
   kNone,
   kHigh,      // Over half of it. Each connection runs one request at a time.
   kFull,      // Over all of it. Handles, locks, trees and large requests are refused.
-  kExceeded,  // Over twice that. Sessions are refused, and growing buffers end their session.
+  kExceeded,  // Over twice that. Sessions are refused.
 };
 
 // What all users of one node hold. A user may hold only a multiple of what remains free, so that
@@ -34,6 +35,8 @@ class NodeBudget {
 
   // It divides the node's time among the same users.
   RequestScheduler& GetScheduler() { return scheduler_; }
+  FrameQueue& GetFrameQueue() { return frame_queue_; }
+  std::size_t GetCapacity(Resource resource) const { return capacities_[ToInteger(resource)]; }
   std::size_t GetFreeAmount(Resource resource) const;
 
  private:
@@ -44,6 +47,7 @@ class NodeBudget {
 
   Environment environment_;
   RequestScheduler scheduler_{environment_};
+  FrameQueue frame_queue_{environment_};
   Amounts capacities_;
   Amounts amounts_{};
   boost::unordered_flat_map<std::string, std::weak_ptr<Account>> accounts_;  // By SID.
@@ -52,7 +56,11 @@ class NodeBudget {
 // The part of a user's resources that one object holds, until its destruction.
 class ResourceCharge {
  public:
+  static constexpr struct SameUser {
+  } kSameUser{};
+
   ResourceCharge(std::shared_ptr<NodeBudget> budget, const identity::User& user);
+  ResourceCharge(SameUser /*tag*/, const ResourceCharge& other) : account_(other.account_) {}
   ResourceCharge(const ResourceCharge&) = delete;
   ResourceCharge& operator=(const ResourceCharge&) = delete;
   ~ResourceCharge();
@@ -62,7 +70,12 @@ class ResourceCharge {
   std::size_t GetAmount(Resource resource) const { return amounts_[ToInteger(resource)]; }
 
   UserQueuePointer GetUserQueue() const;
-  MemoryPressure GetMemoryPressure() const;
+  NodeBudget& GetBudget() const;
+  bool HasSameUser(const ResourceCharge& other) const { return account_ == other.account_; }
+  // Returns the pressure that the user would have with `further_bytes`.
+  MemoryPressure GetMemoryPressure(std::size_t further_bytes = 0) const;
+  // Returns true if the user alone has over half of the budget, and its pressure is kExceeded.
+  bool IsExhaustingMemory() const;
   // Returns false, and reports the refusal, unless the user may acquire `count` more. It also
   // checks the memory, so `count` is zero for kMemoryBytes.
   [[nodiscard]] bool CheckAvailable(Resource resource, std::size_t count) const;

@@ -108,15 +108,21 @@ bool RequestWindow::CheckAdmission(const RequestCost& cost) const {
   return false;
 }
 
+std::shared_ptr<void> RequestWindow::ReserveFrame(std::size_t byte_count, Callback admit) {
+  if (charge_)
+    return charge_->GetBudget().GetFrameQueue().ReserveFrame(*charge_, byte_count,
+                                                             std::move(admit));
+  admit();
+  return nullptr;
+}
+
 bool RequestWindow::SetBufferedBytes(std::size_t byte_count) {
   buffered_bytes_ = byte_count;
   UpdateCharge();
   const std::size_t total_bytes = request_bytes_ + buffered_bytes_;
   const bool has_grown = total_bytes > std::exchange(checked_bytes_, total_bytes);
-  if (!has_grown || total_bytes <= kGuaranteedBytes ||
-      GetMemoryPressure() < MemoryPressure::kExceeded) {
+  if (!has_grown || total_bytes <= kGuaranteedBytes || !charge_ || !charge_->IsExhaustingMemory())
     return true;
-  }
   charge_->ReportRefusal();
   return false;
 }

@@ -81,8 +81,12 @@ class RequestWindow {
   // that for a request that releases something.
   [[nodiscard]] bool CheckAdmission(const RequestCost& cost) const;
 
+  // As FrameQueue::ReserveFrame. Before SetUser it admits at once.
+  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit);
+
   // Sets the size of the client's other buffers: input, unsent output and retained responses. They
-  // cannot be refused, so this returns false if the client's sessions must end instead.
+  // cannot be refused, so this returns false if the client's sessions must end instead, because its
+  // user alone exhausts the memory.
   [[nodiscard]] bool SetBufferedBytes(std::size_t byte_count);
 
  private:

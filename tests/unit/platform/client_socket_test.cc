@@ -39,8 +39,16 @@ struct Server final : ClientSocket::Handler {
     socket->PostWriter(frame.size(), [frame](auto& connection) { connection.SendFrame(frame); });
   }
   void HandleBufferChange() override { ++buffer_change_count; }
+  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) override {
+    if (!defers_frames) return Handler::ReserveFrame(byte_count, std::move(admit));
+    admit_frame = std::move(admit);
+    return reserved_size = std::make_shared<std::size_t>(byte_count);
+  }
   void HandleClosed(const CloseReason& reason) override { close_kind = reason.kind; }
 
+  bool defers_frames = false;
+  Callback admit_frame;
+  std::shared_ptr<std::size_t> reserved_size;
   ClientSocket::Pointer socket;
   Callback after_frame;
   std::atomic<std::size_t> decoded_count = 0;
@@ -132,6 +140,20 @@ TEST_P(ClientSocketTest, LimitsAndCountsReadAheadDuringAPause) {
     ASSERT_TRUE(RunUntil(loop, [&] { return server.frames.size() == 40; }));
     EXPECT_EQ(server.socket->GetBufferedByteCount(), 0);
   }
+}
+
+TEST_P(ClientSocketTest, ReceivesALargeFrameOnlyAfterItsAdmission) {
+  const auto [client, server] = Connect();
+  server.defers_frames = true;
+  client.connection->SendFrame(std::string(kMebibyte, 'x'));
+  ASSERT_TRUE(RunUntil(loop, [&] { return server.reserved_size != nullptr; }));
+  Synchronize(client, server);
+  EXPECT_GE(*server.reserved_size, kMebibyte);
+  EXPECT_LT(server.socket->GetBufferedByteCount(), kMebibyte);
+  EXPECT_EQ(server.decoded_count, 0);
+  server.admit_frame();
+  ASSERT_TRUE(RunUntil(loop, [&] { return server.frames.size() == 1; }));
+  EXPECT_EQ(server.reserved_size.use_count(), 1);
 }
 
 TEST_P(ClientSocketTest, NewLimitAppliesToAFrameThatWasPipelinedAfterTheLogon) {

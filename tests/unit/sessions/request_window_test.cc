@@ -90,5 +90,14 @@ TEST_F(RequestWindowTest, UserAtTheMemoryLimitCanSendOnlySmallRequests) {
   EXPECT_TRUE(window.SetBufferedBytes(44 * kMebibyte));
 }
 
+TEST_F(RequestWindowTest, MemoryOfOtherUsersEndsNoSession) {
+  const auto budget =
+      std::make_shared<NodeBudget>(environment, Limits{.max_node_memory_bytes = 64 * kMebibyte});
+  window.SetUser(budget, {.sid = "first"});
+  ResourceCharge others(budget, {.sid = "second"});
+  others.Adjust(Resource::kMemoryBytes, 64 * kMebibyte);
+  EXPECT_TRUE(window.SetBufferedBytes(kMebibyte));
+}
+
 }  // namespace
 }  // namespace godwit::sessions

@@ -25,6 +25,8 @@ class Transport final : private platform::ClientSocket::Handler {
     virtual void HandleRequests(std::unique_ptr<RequestFrame> frame) = 0;
     // The socket's buffers have grown or drained.
     virtual void HandleBufferChange() = 0;
+    // As in ClientSocket::Handler. It must not destroy the transport.
+    virtual std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) = 0;
     // Must destroy the transport. `protocol_error` is empty unless the client has violated the
     // protocol.
     virtual void HandleClosed(std::string_view protocol_error) = 0;
@@ -44,6 +46,9 @@ class Transport final : private platform::ClientSocket::Handler {
 
  private:
   void HandleBufferChange() override { handler_.HandleBufferChange(); }
+  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) override {
+    return handler_.ReserveFrame(byte_count, std::move(admit));
+  }
   void HandleClosed(const platform::CloseReason& reason) override;
 
   Handler& handler_;

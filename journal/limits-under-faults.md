@@ -59,4 +59,4 @@ outage to 5 s after its start. `EVENT@N` starts it at the event's call number N 
 | `restart` | 0 to 9 | 10 and 11, likewise. 12 to 14 did not run |
 | `kill`, with an outage of 75 s | 3 and 6 | 8, 10, 12 and 14, once the death was stored: durable handles expired during the outage |
 
-From `drain@8` on, the moved sockets dropped every segment during the outage. Their clients' retransmissions backed off, so some waited 25 s beyond its end.
+From `drain@8` on, the moved sockets dropped every segment during the outage. Their clients' retransmissions backed off, so some waited up to 50 s beyond its end.

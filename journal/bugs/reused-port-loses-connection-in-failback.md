@@ -9,7 +9,9 @@ connection gets no answer and no reset, and its handles that are not durable end
 **Cause.** The old connection's socket is still in the host's kernel, because its FIN was never acknowledged. The restored socket
 has the same addresses and ports, so its `connect` fails, after the source has yielded.
 
-**Open.** No fix was tried. The destination could destroy the sockets of an address that it does not hold before an import
-(`SOCK_DESTROY`, which needs `CONFIG_INET_DIAG_DESTROY`), or refuse the move before the yield.
+**Fix.** After that error, the destination destroys the old socket with `SOCK_DESTROY`, and connects again. It looks the socket up first,
+because the kernel selects the listener if the connection has ended meanwhile. Closing sockets with a reset would not have covered a killed process.
 
-**Expected failure.** `test_connection_from_a_reused_port_survives_the_failback`.
+**Cost.** None. A kernel without `CONFIG_INET_DIAG_DESTROY` keeps the bug; Debian's has it.
+
+**Tests.** `test_connection_from_a_reused_port_survives_the_failback`, `ImportReplacesAClosedSocketWithItsEndpoints`.

@@ -66,16 +66,18 @@ godwit_add_library(platform
     storage/unsynced_descriptors.cc
   DEPENDS godwit::membership godwit::network godwit::transport_proto Boost::json)
 
+godwit_add_library(netlink SOURCES network/netlink.cc DEPENDS godwit::network PkgConfig::mnl)
+
 godwit_add_library(public_addresses
   SOURCES
     network/address_announcement.cc
     network/network_interface.cc
     network/public_addresses.cc
-  DEPENDS godwit::addresses godwit::network PkgConfig::mnl)
+  DEPENDS godwit::addresses godwit::netlink godwit::network PkgConfig::mnl)
 
 godwit_add_library(tcp_repair
   SOURCES network/tcp_repair.cc
-  DEPENDS godwit::network godwit::tcp_socket_proto)
+  DEPENDS godwit::netlink godwit::network godwit::tcp_socket_proto)
 
 godwit_add_library(sqlite_replica
   SOURCES storage/sqlite_replica.cc

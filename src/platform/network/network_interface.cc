@@ -1,7 +1,5 @@
 #include "platform/network/network_interface.h"
 
-#include <array>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -10,6 +8,7 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 
+#include "platform/network/netlink.h"
 #include "platform/runtime/system_error.h"
 
 namespace godwit::platform {
@@ -18,23 +17,11 @@ namespace {
 // It identifies the routes of AddSubnetRoute. No routing daemon has registered this number.
 constexpr std::uint8_t kSubnetRouteProtocol = 71;
 
-struct alignas(nlmsghdr) MessageBuffer : std::array<char, 1024> {};
-
-// These functions return an errno code, or zero.
-int ExchangeMessage(const nlmsghdr& request) {
-  const std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)> socket(
-      mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC), mnl_socket_close);
-  if (!socket || mnl_socket_sendto(socket.get(), &request, request.nlmsg_len) < 0) return errno;
-  MessageBuffer reply{};
-  const ssize_t size = mnl_socket_recvfrom(socket.get(), reply.data(), reply.size());
-  return size < 0 || mnl_cb_run(reply.data(), size, 0, 0, nullptr, nullptr) < 0 ? errno : 0;
-}
-
-// Removes the address if `lifetime` is nullopt.
+// These functions return an errno code, or zero. This one removes the address without a `lifetime`.
 int ChangeAddress(const InterfaceAddress& address, std::optional<std::chrono::seconds> lifetime) {
   const unsigned interface_index = if_nametoindex(address.interface_name.c_str());
   if (interface_index == 0) return errno;
-  MessageBuffer buffer{};
+  NetlinkBuffer buffer{};
   nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
   request->nlmsg_type = lifetime ? RTM_NEWADDR : RTM_DELADDR;
   request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK;
@@ -55,7 +42,8 @@ int ChangeAddress(const InterfaceAddress& address, std::optional<std::chrono::se
                                   .ifa_valid = static_cast<std::uint32_t>(lifetime->count())};
     mnl_attr_put(request, IFA_CACHEINFO, sizeof(lifetimes), &lifetimes);
   }
-  return ExchangeMessage(*request);
+  NetlinkBuffer reply{};
+  return ExchangeNetlinkMessage(NETLINK_ROUTE, *request, reply);
 }
 
 // A route with a `lifetime`, which only IPv6 has, replaces the one with the same metric.
@@ -63,7 +51,7 @@ int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32
                 std::optional<std::chrono::seconds> lifetime = std::nullopt) {
   const unsigned interface_index = if_nametoindex(address.interface_name.c_str());
   if (interface_index == 0) return errno;
-  MessageBuffer buffer{};
+  NetlinkBuffer buffer{};
   nlmsghdr* request = mnl_nlmsg_put_header(buffer.data());
   request->nlmsg_type = type;
   request->nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK | (type == RTM_NEWROUTE ? NLM_F_CREATE : 0);
@@ -85,7 +73,8 @@ int ChangeRoute(std::uint16_t type, const InterfaceAddress& address, std::uint32
     request->nlmsg_flags |= NLM_F_REPLACE;
     mnl_attr_put_u32(request, RTA_EXPIRES, static_cast<std::uint32_t>(lifetime->count()));
   }
-  return ExchangeMessage(*request);
+  NetlinkBuffer reply{};
+  return ExchangeNetlinkMessage(NETLINK_ROUTE, *request, reply);
 }
 
 std::string DescribeError(std::string_view operation, const InterfaceAddress& address, int error) {

@@ -1,5 +1,8 @@
 #include "platform/network/public_addresses.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "platform/host/link_state.h"
 #include "platform/network/address_announcement.h"
 #include "platform/runtime/clock.h"
@@ -43,24 +46,42 @@ void ListeningBackend::SetAdmission(const std::string& address, addresses::Admis
   constexpr std::array kFilters = {SegmentFilter::kNone, SegmentFilter::kDropSyn,
                                    SegmentFilter::kDropAll};
   if (!accepting_addresses_.contains(address)) return;
+  moving_addresses_.erase(address);
+  if (admission != addresses::Admission::kAll) moving_addresses_.insert(address);
   for (const auto& listener : listeners_.at(address))
     listener->SetFilter(kFilters.at(ToInteger(admission)));
 }
 
 Task<> ListeningBackend::ReleaseAddress(const std::string& address) {
   listeners_.erase(address);
+  moving_addresses_.erase(address);
   if (accepting_addresses_.erase(address) > 0) observer_(address, false);
   co_return;
 }
 
-// On one host, the kernel itself resets the connections of a process that exits.
-Task<> ListeningBackend::AnnounceAddress(const std::string& /*address*/,
-                                         const addresses::TcpConnections& /*old_connections*/) {
+Task<> ListeningBackend::AnnounceAddress(const std::string& address,
+                                         const addresses::TcpConnections& old_connections) {
+  addresses::TcpConnections connections;
+  std::ranges::set_difference(old_connections, ListOpenConnections(address),
+                              std::inserter(connections, connections.end()));
+  // This fails without a privilege, and connections do not move then either.
+  std::ignore = SendTickleAcks(*Endpoint::Parse(address, 0), connections);
   co_return;
 }
 
-addresses::TcpConnections ListeningBackend::ListConnections(const std::string& /*address*/) const {
-  return {};
+// On one host, the kernel itself resets the connections of a process that exits, unless they move.
+addresses::TcpConnections ListeningBackend::ListConnections(const std::string& address) const {
+  if (!moving_addresses_.contains(address)) return {};
+  return ListOpenConnections(address);
+}
+
+addresses::TcpConnections ListeningBackend::ListOpenConnections(const std::string& address) const {
+  addresses::TcpConnections connections;
+  for (const ClientSocket* connection : registry_.GetUsage(address).connections) {
+    connections.insert(
+        {connection->GetLocalEndpoint().GetPort(), connection->GetRemoteEndpoint().ToString()});
+  }
+  return connections;
 }
 
 InterfaceBackend::InterfaceBackend(EventLoop& loop, ConnectionRegistry& registry, Storage& storage,
@@ -167,12 +188,7 @@ Task<> InterfaceBackend::AnnounceAddress(const std::string& address,
 }
 
 addresses::TcpConnections InterfaceBackend::ListConnections(const std::string& address) const {
-  addresses::TcpConnections connections;
-  for (const ClientSocket* connection : GetRegistry().GetUsage(address).connections) {
-    connections.insert(
-        {connection->GetLocalEndpoint().GetPort(), connection->GetRemoteEndpoint().ToString()});
-  }
-  return connections;
+  return ListOpenConnections(address);
 }
 
 }  // namespace godwit::platform

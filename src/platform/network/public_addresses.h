@@ -49,7 +49,7 @@ class ListeningBackend : public addresses::Backend {
   // Does nothing if the address has listeners.
   Result<void, std::string> Listen(const std::string& address);
   EventLoop& GetLoop() const { return loop_; }
-  ConnectionRegistry& GetRegistry() const { return registry_; }
+  addresses::TcpConnections ListOpenConnections(const std::string& address) const;
 
  private:
   EventLoop& loop_;
@@ -58,6 +58,7 @@ class ListeningBackend : public addresses::Backend {
   Observer observer_ = [](const std::string&, bool) {};
   std::map<std::string, std::vector<std::unique_ptr<Listener>>> listeners_;
   std::set<std::string> accepting_addresses_;
+  std::set<std::string> moving_addresses_;  // Those that do not have Admission::kAll.
 };
 
 // Also adds the address to a network interface, and announces it.

@@ -8,6 +8,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include "platform/network/netlink.h"
 #include "platform/network/socket.h"
 #include "platform/runtime/system_error.h"
 
@@ -62,6 +63,15 @@ class RepairCalls {
     return HasFailed() ? "" : bytes.substr(read_size - size, size);
   }
 
+  void SendBytes(std::string_view bytes) {
+    while (!bytes.empty() && !HasFailed()) {
+      const ssize_t size = send(socket_, bytes.data(),
+                                std::min(bytes.size(), kMaxRestoredSegmentSize), MSG_NOSIGNAL);
+      Check(size > 0, "send");
+      bytes.remove_prefix(std::max<ssize_t>(size, 0));
+    }
+  }
+
   bool HasFailed() const { return !error_.empty(); }
   const std::string& GetError() const { return error_; }
 
@@ -101,6 +111,37 @@ void ImportOptions(RepairCalls& calls, const proto::TcpSocket& state) {
   if (!state.has_timestamp()) return;
   calls.SetOption(TCP_REPAIR_OPTIONS, tcp_repair_opt{TCPOPT_TIMESTAMP, 0});
   calls.SetOption(TCP_TIMESTAMP, state.timestamp() + kTimestampStep);
+}
+
+// A restored socket has no round-trip estimate, so it would repeat a lost segment only after 3 s.
+// Unacknowledged output is therefore transmitted again, if all of it can leave at once. Otherwise
+// the socket would ignore the peer's segments, which can acknowledge more than it has sent.
+void ImportOutput(RepairCalls& calls, const proto::TcpSocket& state) {
+  const std::string& output = state.unacknowledged_output();
+  const auto info = calls.GetOption<tcp_info>(TCP_INFO);
+  const bool is_repeated =
+      !output.empty() && output.size() <= std::min(state.send_window(),
+                                                   info.tcpi_snd_cwnd * info.tcpi_snd_mss * 3 / 4);
+  if (!is_repeated) calls.SendBytes(output);
+  calls.SetOption(TCP_REPAIR_WINDOW,
+                  tcp_repair_window{state.window_update_sequence_number(), state.send_window(),
+                                    state.max_send_window(), state.receive_window(),
+                                    state.receive_window_start()});
+  calls.SetOption(TCP_REPAIR_QUEUE, int{TCP_NO_QUEUE});
+  if (!is_repeated) return;
+  calls.SetOption(TCP_NODELAY, 1);
+  calls.SetOption(TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  calls.SendBytes(output);
+  calls.SetOption(TCP_REPAIR, TCP_REPAIR_ON);
+}
+
+// An earlier connection with the same endpoints stays in the kernel for minutes if its end was not
+// acknowledged. The client has since reused its port on another host, so that one is obsolete.
+bool ConnectSocket(int socket, const Endpoint& local, const Endpoint& remote) {
+  if (connect(socket, remote.GetSocketAddress(), remote.GetSocketAddressSize()) == 0) return true;
+  if (errno != EADDRNOTAVAIL) return false;
+  std::ignore = DestroyTcpConnection(local, remote);  // It can also have ended meanwhile.
+  return connect(socket, remote.GetSocketAddress(), remote.GetSocketAddressSize()) == 0;
 }
 
 int ToBufferSize(std::size_t byte_count) { return static_cast<int>(byte_count + kMinBufferSize); }
@@ -171,24 +212,19 @@ Result<DetachedSocket, std::string> ImportSocket(proto::TcpSocket state) {
   SetSegmentFilter(descriptor, SegmentFilter::kDropAll);
   calls.Check(bind(descriptor, local->GetSocketAddress(), local->GetSocketAddressSize()) == 0,
               "bind");
-  calls.Check(connect(descriptor, remote->GetSocketAddress(), remote->GetSocketAddressSize()) == 0,
-              "connect");
+  calls.Check(ConnectSocket(descriptor, *local, *remote), "connect");
   ImportOptions(calls, state);
-  for (std::string_view rest = state.unacknowledged_output();
-       !rest.empty() && !calls.HasFailed();) {
-    const ssize_t size =
-        send(descriptor, rest.data(), std::min(rest.size(), kMaxRestoredSegmentSize), MSG_NOSIGNAL);
-    calls.Check(size > 0, "send");
-    rest.remove_prefix(std::max<ssize_t>(size, 0));
-  }
-  calls.SetOption(TCP_REPAIR_WINDOW,
-                  tcp_repair_window{state.window_update_sequence_number(), state.send_window(),
-                                    state.max_send_window(), state.receive_window(),
-                                    state.receive_window_start()});
-  calls.SetOption(TCP_REPAIR_QUEUE, int{TCP_NO_QUEUE});
+  ImportOutput(calls, state);
   if (calls.HasFailed()) return Fail(calls.GetError());
   SetSocketOption(descriptor, SOL_SOCKET, kBufferLockOption, 0);  // Restores automatic sizing.
   SetSegmentFilter(descriptor, SegmentFilter::kNone);
+  return socket;
+}
+
+Result<DetachedSocket, std::string> ImportClosedSocket(proto::TcpSocket state) {
+  state.set_max_segment_size(TCP_MSS_DEFAULT);
+  auto socket = ImportSocket(std::move(state));
+  if (socket) shutdown(*socket->descriptor, SHUT_RD);
   return socket;
 }
 

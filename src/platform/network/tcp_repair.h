@@ -18,9 +18,12 @@ bool CanRepairSockets();
 // is established.
 Result<proto::TcpSocket, std::string> ExportSocket(DetachedSocket socket);
 
-// The result sends no data before StartImportedSocket, and closing it until then sends no segment.
-// The host need not have the local address yet.
+// The result sends no new data before StartImportedSocket, and closing it until then sends no
+// segment. The host need not have the local address yet. Ends any other socket with its endpoints.
 Result<DetachedSocket, std::string> ImportSocket(proto::TcpSocket state);
+// The same for a connection that has failed, of which `state` has only the endpoints. A read of the
+// result finds the end of its input.
+Result<DetachedSocket, std::string> ImportClosedSocket(proto::TcpSocket state);
 // Requires: the host has the local address.
 void StartImportedSocket(const DetachedSocket& socket);
 

@@ -9,8 +9,7 @@
 namespace godwit::platform {
 namespace {
 
-// A loopback connection whose server has queued `output_`, and sends it at 10 MB/s.
-class TcpRepairTest : public testing::TestWithParam<int> {
+class LoopbackConnectionTest : public testing::Test {
  protected:
   static constexpr int kOutputSize = 8 << 20;
 
@@ -27,11 +26,6 @@ class TcpRepairTest : public testing::TestWithParam<int> {
     server_ = UniqueDescriptor(accept(*listener_, nullptr, nullptr));
     // Otherwise the host would reset the exported connection.
     SetSegmentFilter(*listener_, SegmentFilter::kDropAll);
-
-    SetSocketOption(*server_, SOL_SOCKET, SO_SNDBUFFORCE, 2 * kOutputSize);
-    SetSocketOption(*server_, SOL_SOCKET, SO_MAX_PACING_RATE, 10'000'000);
-    for (int index = 0; index < kOutputSize; ++index) output_ += static_cast<char>(index % 251);
-    ASSERT_EQ(send(*server_, output_.data(), output_.size(), 0), kOutputSize);
   }
 
   std::string ReceiveBytes(std::size_t size) const {
@@ -43,6 +37,58 @@ class TcpRepairTest : public testing::TestWithParam<int> {
   UniqueDescriptor listener_{socket(AF_INET, SOCK_STREAM, 0)};
   UniqueDescriptor client_{socket(AF_INET, SOCK_STREAM, 0)};
   UniqueDescriptor server_;
+};
+
+TEST_F(LoopbackConnectionTest, ImportRepeatsALostSegment) {
+  SetSegmentFilter(*client_, SegmentFilter::kDropAll);
+  ASSERT_EQ(send(*server_, "response", 8, 0), 8);
+  const proto::TcpSocket state = ExportSocket({std::move(server_)}).value();
+  ASSERT_EQ(state.unacknowledged_output(), "response");
+  SetSegmentFilter(*client_, SegmentFilter::kNone);
+  const DetachedSocket socket = ImportSocket(state).value();
+  StartImportedSocket(socket);
+  ASSERT_EQ(ReceiveBytes(8), "response");
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ASSERT_EQ(getsockopt(*socket.descriptor, IPPROTO_TCP, TCP_INFO, &info, &size), 0);
+  EXPECT_EQ(info.tcpi_total_retrans, 0);  // So it has awaited no retransmission timeout.
+}
+
+TEST_F(LoopbackConnectionTest, OutputWhoseAcknowledgementIsLostArrivesOnce) {
+  SetSegmentFilter(*server_, SegmentFilter::kDropAll);
+  ASSERT_EQ(send(*server_, "first", 5, 0), 5);
+  ASSERT_EQ(ReceiveBytes(5), "first");
+  const proto::TcpSocket state = ExportSocket({std::move(server_)}).value();
+  const DetachedSocket socket = ImportSocket(state).value();
+  StartImportedSocket(socket);
+  ASSERT_EQ(send(*socket.descriptor, "second", 6, 0), 6);
+  EXPECT_EQ(ReceiveBytes(6), "second");
+}
+
+TEST_F(LoopbackConnectionTest, ImportReplacesAClosedSocketWithItsEndpoints) {
+  const proto::TcpSocket state = ExportSocket({std::move(server_)}).value();
+  SetSegmentFilter(*client_, SegmentFilter::kDropAll);
+  StartImportedSocket(ImportSocket(state).value());  // Its FIN gets no acknowledgement.
+  const auto socket = ImportSocket(state);
+  ASSERT_TRUE(socket) << socket.error();
+  SetSegmentFilter(*client_, SegmentFilter::kNone);
+  StartImportedSocket(*socket);
+  ASSERT_EQ(send(*socket->descriptor, "response", 8, 0), 8);
+  EXPECT_EQ(ReceiveBytes(8), "response");
+}
+
+// Its server has queued `output_`, and sends it at 10 MB/s.
+class TcpRepairTest : public LoopbackConnectionTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    LoopbackConnectionTest::SetUp();
+    if (IsSkipped()) return;
+    SetSocketOption(*server_, SOL_SOCKET, SO_SNDBUFFORCE, 2 * kOutputSize);
+    SetSocketOption(*server_, SOL_SOCKET, SO_MAX_PACING_RATE, 10'000'000);
+    for (int index = 0; index < kOutputSize; ++index) output_ += static_cast<char>(index % 251);
+    ASSERT_EQ(send(*server_, output_.data(), output_.size(), 0), kOutputSize);
+  }
+
   std::string output_;
 };
 

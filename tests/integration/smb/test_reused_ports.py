@@ -6,13 +6,10 @@ from unittest import mock
 
 import pytest
 
-from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from namespace_cluster import NamespaceCluster
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials
-
-pytestmark = known_issue
 
 ADDRESS = "192.0.2.101"  # Its home is node 1.
 
@@ -47,9 +44,4 @@ def test_connection_from_a_reused_port_survives_the_failback(tmp_path, exit_stac
     file_id = client.open_file("file")
     cluster.set_link_state(1, "up")
     wait_until(lambda: has_address(1))
-    try:
-        status = client.write_data(file_id, 0, b"x")
-    except (ConnectionError, TimeoutError):
-        status = None
-    with expect_failure():
-        assert status == Status.SUCCESS
+    assert client.write_data(file_id, 0, b"x") == Status.SUCCESS

@@ -48,9 +48,12 @@ void ChannelSet::Remove(const ClientConnection& connection) {
 }
 
 // Linux repeats no request safely, but it reconnects its handles after the loss of a session.
+bool ChannelSet::HasSpareChannel() const {
+  return channels_.size() > 1 && session_.IsAttached() && !session_.negotiation.IsLinuxClient();
+}
+
 bool ChannelSet::SurvivesLossOf(const ClientConnection& connection) const {
-  return channels_.size() > 1 && session_.IsAttached() && !session_.negotiation.IsLinuxClient() &&
-         connection.CanDropFrames();
+  return HasSpareChannel() && connection.CanDropFrames();
 }
 
 void ChannelSet::HandleLoss(const ClientConnection& connection) {

@@ -48,6 +48,8 @@ class ChannelSet final : public sessions::ClientLink {
   void Add(Channel channel);
   void Remove(const ClientConnection& connection);
 
+  // Returns true if the session can outlive one of its channels.
+  bool HasSpareChannel() const;
   // Returns true if the session would continue on another channel without `connection`.
   bool SurvivesLossOf(const ClientConnection& connection) const;
   // Removes `connection`, and ends the session or repeats what its client may have missed.

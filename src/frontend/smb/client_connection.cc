@@ -59,6 +59,14 @@ bool ClientConnection::IsRedundant() const {
   });
 }
 
+bool ClientConnection::IsSpareChannel() const {
+  const auto is_attached = [](const auto& entry) { return entry.second->IsAttached(); };
+  return std::ranges::any_of(sessions_, is_attached) &&
+         std::ranges::all_of(sessions_, [&](const auto& entry) {
+           return !is_attached(entry) || entry.second->channels.HasSpareChannel();
+         });
+}
+
 std::unique_ptr<Authenticator> ClientConnection::CreateAuthenticator() const {
   return std::make_unique<Authenticator>(server_.sessions.GetPolicy().GetLogonService(),
                                          attachment_.client_address);
@@ -318,6 +326,7 @@ void ClientConnection::Detach(Function<void(platform::DetachedSocket)> on_detach
   SendDeferredBreaks();
   ReleaseHeldFrame();
   close_callbacks_.push_back(std::move(on_closed));
+  if (is_lost_) return reset_timer_.Start(0s, [this] { Reset(); });
   transport_->GetSocket().Detach(
       [this, on_detached = std::move(on_detached)](platform::DetachedSocket socket) mutable {
         on_detached(std::move(socket));
@@ -377,8 +386,9 @@ void ClientConnection::HandleSmb1Message(std::string_view message) {
 }
 
 void ClientConnection::HandleClosed(std::string_view protocol_error) {
-  if (protocol_error.empty()) return Reset();
-  ResetAfterProtocolError(protocol_error);
+  if (!protocol_error.empty()) return ResetAfterProtocolError(protocol_error);
+  is_lost_ = IsOpen() && !CanDropFrames() && IsSpareChannel();
+  if (!is_lost_) Reset();
 }
 
 // Without a session, the connection would count against no user's limit.

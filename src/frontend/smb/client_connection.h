@@ -101,6 +101,10 @@ class ClientConnection final
   bool HoldsFrames() const { return request_gate_.IsHolding() || frame_gate_.HasHeldFrames(); }
   // Returns true if all of its sessions would continue without it.
   bool IsRedundant() const;
+  // Returns true if it has sessions, which would all continue without it outside a move.
+  bool IsSpareChannel() const;
+  // Returns true if its socket has failed during a move, whose outcome decides which node ends it.
+  bool IsLost() const { return is_lost_; }
 
   std::unique_ptr<Authenticator> CreateAuthenticator() const;
   // Returns null at the limit.
@@ -203,6 +207,7 @@ class ClientConnection final
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
+  bool is_lost_ = false;
   std::shared_ptr<ReconnectionState> reconnection_state_;
   Negotiation negotiation_;
   CreditWindow credit_window_;

@@ -1,5 +1,6 @@
 #include "frontend/smb/connection_mover.h"
 
+#include <deque>
 #include <set>
 
 #include <absl/functional/function_ref.h>
@@ -29,6 +30,21 @@ struct MovingConnection {
   Result<platform::DetachedSocket, std::string> socket;
   proto::smb::Connection state;
 };
+
+Result<std::string, std::string> EncodeConnection(MovingConnection& connection) {
+  auto& [client_address, socket, state] = connection;
+  auto exported = std::move(socket).and_then(platform::ExportSocket);
+  if (exported) {
+    *state.mutable_socket() = *std::move(exported);
+    state.clear_lost_socket();
+  } else if (state.has_lost_socket()) {
+    auto& frames = *state.mutable_frames();
+    frames.erase(std::ranges::find_if_not(frames, &proto::smb::Frame::has_progress), frames.end());
+  } else {
+    return Fail(exported.error());
+  }
+  return state.SerializeAsString();
+}
 
 }  // namespace
 
@@ -131,33 +147,36 @@ void ConnectionMover::Freeze(const std::string& address) {
 }
 
 Task<> ConnectionMover::ExportConnections(std::string address, ExportHandler handler) {
-  std::vector<MovingConnection> connections;
+  std::deque<MovingConnection> connections;
   std::size_t pending_count = 0;
   WaitQueue completion(server_.environment.scheduler);
   for (const ClientConnectionPointer& connection : ListConnections(address)) {
     if (!connection->IsOpen()) continue;
     CountBulkStep();
     ++pending_count;
+    const sessions::Attachment& attachment = connection->GetAttachment();
+    MovingConnection& moving =
+        connections.emplace_back(attachment.client_address, Fail("the connection is closed"),
+                                 ConnectionState::Export(*connection));
+    if (connection->IsSpareChannel()) {
+      moving.state.mutable_lost_socket()->set_local_endpoint(attachment.server_address);
+      moving.state.mutable_lost_socket()->set_remote_endpoint(attachment.client_address);
+    }
     connection->Detach(
-        [&, connection,
-         state = ConnectionState::Export(*connection)](platform::DetachedSocket socket) mutable {
-          connection->GetFrameGate().ExportHeldFrames(state);
-          connections.push_back(
-              {connection->GetAttachment().client_address, std::move(socket), std::move(state)});
+        [&moving, connection](platform::DetachedSocket socket) {
+          connection->GetFrameGate().ExportHeldFrames(moving.state);
+          moving.socket = std::move(socket);
         },
         [&] {
           if (--pending_count == 0) completion.NotifyAll();
         });
   }
   while (pending_count > 0) co_await completion.Wait();
+  server_.environment.counters.Increment("handover.connections_detached");
   phases_.erase(address);
   std::vector<Result<std::string, std::string>> results(connections.size());
   RunForEachSocket(connections.size(), [&](std::size_t index) {
-    auto& [client_address, socket, state] = connections[index];
-    results[index] = platform::ExportSocket(*std::move(socket)).map([&](proto::TcpSocket exported) {
-      *state.mutable_socket() = std::move(exported);
-      return state.SerializeAsString();
-    });
+    results[index] = EncodeConnection(connections[index]);
   });
   std::vector<std::string> states;
   for (std::size_t index = 0; index < results.size(); ++index) {
@@ -182,14 +201,16 @@ std::unique_ptr<ConnectionMover::Arrival> ConnectionMover::Import(std::string ad
     auto& [client_address, socket, state] = connections[index];
     GODWIT_CHECK(state.ParseFromString(states[index]),
                  "a peer has sent an invalid connection state");
-    client_address = state.socket().remote_endpoint();
-    socket = platform::ImportSocket(std::move(*state.mutable_socket()));
+    const bool is_lost = state.has_lost_socket();
+    client_address = (is_lost ? state.lost_socket() : state.socket()).remote_endpoint();
+    socket = is_lost ? platform::ImportClosedSocket(state.lost_socket())
+                     : platform::ImportSocket(std::move(*state.mutable_socket()));
   });
   std::erase_if(connections, [this](const MovingConnection& connection) {
     if (!connection.socket) ReportLoss(connection.client_address, connection.socket.error());
     return !connection.socket;
   });
-  // A session that lacks a channel can have lock requests that no connection would continue.
+  // A session that lacks a channel can lack its state, which only the oldest one carries.
   for (std::size_t dropped_count = 1; dropped_count > 0;) {
     boost::unordered_flat_map<std::uint64_t, std::uint32_t> channel_counts;  // By session ID.
     for (const MovingConnection& connection : connections) {
@@ -217,6 +238,7 @@ void ConnectionMover::Resume(const std::string& address) {
   for (const ClientConnectionPointer& connection : lost_channels) connection->CancelRequests();
   const auto resume_frames = [](ClientConnectionPointer connection) -> Task<> {
     co_await connection->GetFrameGate().Resume();
+    if (connection->IsLost()) connection->Reset();
   };
   for (const ClientConnectionPointer& connection : ListConnections(address))
     server_.requests.Spawn(resume_frames(connection));

@@ -14,7 +14,7 @@ from fault.runner.injector import create_control
 from local_cluster import get_program_path, is_process_stopped, run_cluster, wait_until
 from namespace_cluster import NamespaceCluster
 from smb.channel_client import ChannelClient
-from smb.raw_client import UNLOCK, Status
+from smb.raw_client import EXCLUSIVE, UNLOCK, Command, Status, encode_create, encode_lock
 from smb.samba_programs import get_credentials
 from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder, queue_lock
 from smb.test_durable_handles import PATHS, check_restored, open_and_lock
@@ -88,28 +88,51 @@ def test_durable_handle_survives_a_crash_during_its_move(
         assert client.reconnect_handle(path, handle).status == Status.OBJECT_NAME_NOT_FOUND
 
 
-@pytest.mark.parametrize("has_waiting_lock", [False, True])
-def test_session_outlives_a_frozen_channel(control, start_cluster, connect_smb, connect_socket,
-                                           has_waiting_lock):
+def test_waiting_client_is_reset_if_its_socket_is_lost_with_the_source(
+        control, start_cluster, connect_smb):
+    cluster = start_cluster()
+    MovingAddress(cluster)
+    client, holder = connect_smb(cluster, 1), connect_smb(cluster, 2)
+    assert holder.lock_range(holder.open_file("file")) == Status.SUCCESS
+    queue_lock(client, client.open_file("file"))
+    control.signal_at_event(signal.SIGKILL, "handover.connections_exported")
+    cluster.run_cli("--node", 2, "node", "drain", 1, check=False)
+    with pytest.raises(ConnectionError):
+        client.receive_frame()
+
+
+def queue_lock_in_compound(client):
+    client.send_compound((Command.CREATE, encode_create("file")),
+                         (Command.LOCK, encode_lock(b"\xff" * 16, 0, 10, EXCLUSIVE)))
+    client.receive_frame()
+
+
+@pytest.mark.parametrize("step", ["connections_frozen", "connections_detached"])
+@pytest.mark.parametrize("send_request", [
+    lambda client: None, lambda client: queue_lock(client, client.open_file("file")),
+    queue_lock_in_compound], ids=["idle", "lock", "compound"])
+@pytest.mark.parametrize("is_oldest_lost", [False, True])
+def test_session_outlives_a_frozen_channel(
+        control, start_cluster, connect_smb, connect_socket, is_oldest_lost, send_request, step):
     cluster = start_cluster(2, arguments=["--set", "smb.multichannel=true"])
     address, first = MovingAddress(cluster).address, connect_smb(cluster, 1, ChannelClient)
     channel = connect_socket(cluster, 1, ChannelClient)
     assert channel.bind_session(first, *get_credentials(cluster)) == Status.SUCCESS
-    file_id = first.open_file("file")
-    assert first.lock_range(file_id) == Status.SUCCESS
-    if has_waiting_lock:
-        queue_lock(channel, first.open_file("file"))
+    lost, survivor = (first, channel) if is_oldest_lost else (channel, first)
+    file_id = survivor.open_file("file")
+    assert survivor.lock_range(file_id) == Status.SUCCESS
+    send_request(lost)
     pid = cluster.get_node_status(1)["pid"]
-    control.signal_at_event(signal.SIGSTOP, "handover.connections_frozen")
+    control.signal_at_event(signal.SIGSTOP, f"handover.{step}")
     with ThreadPoolExecutor(1) as executor:
         executor.submit(cluster.run_cli, "--node", 0, "node", "drain", 1)
         wait_until(lambda: is_process_stopped(pid))
-        channel.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        channel.close()
+        lost.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        lost.close()
         os.kill(pid, signal.SIGCONT)
     assert find_holder(cluster, address) == 0
-    assert first.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
-    wait_until(lambda: first.lock_range(file_id) == Status.SUCCESS)
+    assert survivor.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
+    wait_until(lambda: survivor.lock_range(file_id) == Status.SUCCESS)
 
 
 @pytest.mark.parametrize("family", SUBNETS)

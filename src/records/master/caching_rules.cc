@@ -80,7 +80,13 @@ bool ConflictsWithReadCaching(Record& record, const wire::Operation::Caching& re
 bool MayHaveReadBreak(Record& record, const wire::Operation::Caching& request) {
   const auto caching = static_cast<Caching>(request.caching());
   if (!HasAny(caching, Caching::kRead) || HasAny(caching, Caching::kWrite)) return false;
-  if (!request.has_data_open() && MayHaveSoleWriter(record)) return true;
+  // The moving handle itself can share nothing, with only the right to delete.
+  const auto can_write = [](const locking::OpenEntry& open) {
+    return HasAny(open.mode.access, Access::kWrite);
+  };
+  if (!request.has_data_open() && MayHaveSoleWriter(record) &&
+      std::ranges::any_of(record.table.GetOpens().GetEntries(), can_write))
+    return true;
   if (record.table.GetSize() == record.table.GetOpens().GetSize()) return false;
   const auto is_foreign_change = [&](const locking::RangeEntry& range) {
     return BreaksReadCaching(range.lock.mode) &&

@@ -24,6 +24,12 @@ def decode_caching(bits):
     return "".join(name for name, bit in CACHING_BITS.items() if bits & bit)
 
 
+def encode_acknowledgement(notification):
+    if notification.previous is None:
+        return struct.pack("<HB5x16s", 24, notification.retained, notification.key)
+    return struct.pack("<H6x16sI8x", 36, notification.key, encode_caching(notification.retained))
+
+
 class LeasingClient(RawClient):
     def __init__(self, address):
         super().__init__(address)
@@ -94,11 +100,7 @@ class LeasingClient(RawClient):
         return self.receive_open()
 
     def acknowledge_break(self, notification):
-        if notification.previous is None:
-            body = struct.pack("<HB5x16s", 24, notification.retained, notification.key)
-        else:
-            body = struct.pack("<H6x16sI8x", 36, notification.key,
-                               encode_caching(notification.retained))
+        body = encode_acknowledgement(notification)
         assert self.execute_request(OPLOCK_BREAK, body).status == Status.SUCCESS
 
     def _queue_break(self, frame):

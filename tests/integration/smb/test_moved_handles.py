@@ -5,6 +5,7 @@ import struct
 
 import pytest
 
+from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from smb.channel_client import ChannelClient
 from smb.drain_helpers import run_set_up
@@ -214,3 +215,13 @@ def test_persistent_creation_is_replayed_after_a_crash(start_slow_cluster, conne
         client = connect_smb(cluster, 1, PersistentClient,
                              previous_session_id=old_client.session_id)
     client.open_persistent("plans/file", guid=guid, disposition=2, flags=REPLAY)
+
+
+@known_issue
+def test_move_keeps_a_lease_beside_a_lock_beyond_the_end(fresh_cluster, moving, connect_leasing):
+    holder, client = connect_leasing(fresh_cluster, 2), connect_leasing(fresh_cluster, 1)
+    assert holder.lock_range(holder.open_file("file"), offset=2**31) == Status.SUCCESS
+    assert client.open_leased("file", "RH").caching == "RH"
+    moving.move()
+    with expect_failure():
+        assert client.take_breaks() == []

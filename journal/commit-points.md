@@ -19,4 +19,4 @@ justifies a withdrawal, and 9 of 6,000 seeds reported withdrawn requests as lost
 | The last close of a deleted file | It releases its locks, then learns whether it is the last, then takes the name's lock | A closing handle that can move |
 
 For that close, the common case now waits before its first effect: the handle has no lock, and a node is already absent. Keeping a lock during that wait would delay its waiters until the fence.
-The other cases still need `AwaitUnlessUrgent`, and fail with `UNEXPECTED_IO_ERROR` in a stop.
+An update of several fields [moves between its steps](bugs/stop-fails-started-request.md). The other cases still need `AwaitUnlessUrgent`, and fail with `UNEXPECTED_IO_ERROR` in a stop.

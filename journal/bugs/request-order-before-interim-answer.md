@@ -5,8 +5,10 @@
 **Symptom.** A later lock request is granted first if a failed link loses the earlier one or its interim answer, and the file's
 master then fails.
 
-**Cause.** Only the failed master knew the order. By reading, a waiter also loses its position if it moves from a node whose lease
-then ends.
+**Cause.** Only the failed master knew the order.
+
+A waiter that moves from a node whose lease ends before the adoption loses its position too. That is the limit of the promise for every waiter: keeping
+the position would [hold all later ones back](request-waits-for-two-failed-nodes.md) until a fence, which can fail.
 
 **Open.** A fix [costs a round trip](../limits-of-failover.md).
 

@@ -115,6 +115,7 @@ Task<sessions::AdminResult> ClusterAdministration::GetClusterStatus() {
     entry.set_storage_error(files_.GetStorageError(node.id));
     entry.set_max_cluster_version(ToInteger(node.max_version));
     entry.set_has_pending_moves(node.has_pending_moves);
+    entry.set_disconnection_count(node.disconnection_count);
     for (const std::string& address : addresses_.ListAddresses(node.id)) {
       entry.add_public_addresses(address);
     }

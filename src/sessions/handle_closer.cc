@@ -334,6 +334,23 @@ bool HandleCloser::SuspendHandle(HandleTable::Entry& entry) {
   return true;
 }
 
+Task<Status> HandleCloser::CloseDeletingHandles(TreeId tree_id) {
+  if (!session_.attachment.is_transferable || !files_.GetLockService().HasAbsentNode())
+    co_return Status::kSuccess;
+  std::vector<HandleId> handle_ids = handles_.ListIds();
+  std::ranges::sort(handle_ids);
+  for (const HandleId id : handle_ids) {
+    const auto* const entry = handles_.FindEntry(id);
+    if (entry == nullptr || entry->tree_id != tree_id || !DeletesAtClose(files_, *entry->handle))
+      continue;
+    // Close would wait for the end of the move, which waits for this request.
+    if (session_.is_quiesced) co_return Status::kWithdrawn;
+    const Status status = co_await Close(id, /*is_withdrawable=*/true);
+    if (status != Status::kSuccess && status != Status::kFileClosed) co_return status;
+  }
+  co_return Status::kSuccess;
+}
+
 Task<Status> HandleCloser::CloseTree(TreeId tree_id) {
   std::vector<HandleId> handle_ids = handles_.TakeIdsInTree(tree_id);
   // It releases nothing that could protect another request, and each of those has its own response.

@@ -56,6 +56,10 @@ class HandleCloser {
   // left the handle table, but the client awaits their status.
   Exclusions GetClosingExclusions() const { return closing_exclusions_; }
 
+  // Precedes the disconnection of a tree beside an absent node. It closes the handles that delete
+  // their files, which can wait for a fence, while that can be withdrawn. Returns the first error,
+  // or kWithdrawn if there was none before.
+  Task<Status> CloseDeletingHandles(TreeId tree_id);
   // For a tree that is no longer connected. Returns the first error.
   Task<Status> CloseTree(TreeId tree_id);
   // Closes handles whose trees are no longer connected, and waits until concurrent operations have

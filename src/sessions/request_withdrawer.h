@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <type_traits>
 
@@ -51,6 +52,17 @@ class RequestWithdrawer {
   Task<> WaitForRepetition(RequestId request_id);
   const std::multiset<RequestId>& GetWithdrawnRequests() const { return withdrawn_request_ids_; }
 
+  // A request with several steps is withdrawn between two, and its repetition skips the completed
+  // ones. A destination below cluster version 5 would repeat them.
+  void SetCanMoveSteps(bool can_move) { can_move_steps_ = can_move; }
+  bool CanMoveSteps() const { return can_move_steps_; }
+  void SetCompletedStepCount(RequestId id, std::uint32_t count) { step_counts_[id] = count; }
+  std::uint32_t TakeCompletedStepCount(RequestId id) {
+    const auto entry = step_counts_.extract(id);
+    return entry ? entry.mapped() : 0;
+  }
+  const std::map<RequestId, std::uint32_t>& GetCompletedStepCounts() const { return step_counts_; }
+
   // These two span an administrator's close of the handle.
   void BeginForcedClose(HandleId handle_id) { forced_handle_ids_.insert(handle_id); }
   void EndForcedClose(HandleId handle_id) {
@@ -84,6 +96,8 @@ class RequestWithdrawer {
   const TreeTable& trees_;
   Withdrawals withdrawals_ = Withdrawals::kNone;
   std::multiset<RequestId> withdrawn_request_ids_;
+  bool can_move_steps_ = false;
+  std::map<RequestId, std::uint32_t> step_counts_;
   std::multiset<HandleId> forced_handle_ids_;
 };
 

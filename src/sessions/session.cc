@@ -97,9 +97,12 @@ Task<std::vector<std::string>> Session::ListShares() {
 
 Task<Status> Session::DisconnectTree(TreeId tree_id) {
   co_await trees_.WaitForConnect(tree_id);
+  const Status deletion_status = co_await closer_.CloseDeletingHandles(tree_id);
+  if (IsWithdrawn(deletion_status)) co_return deletion_status;
   if (!trees_.Remove(tree_id)) co_return Status::kNetworkNameDeleted;
   opener_.CancelBreakWaits(tree_id);
-  co_return co_await closer_.CloseTree(tree_id);
+  const Status status = co_await closer_.CloseTree(tree_id);
+  co_return deletion_status == Status::kSuccess ? status : deletion_status;
 }
 
 std::map<std::string, std::size_t> Session::CountHandlesByShare() const {

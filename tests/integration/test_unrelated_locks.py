@@ -422,7 +422,7 @@ def prepare_update_of_two_fields(session, silent, path):
 @pytest.mark.parametrize("prepare_request", [
     prepare_close_beside_reader, prepare_locking_close, prepare_disconnection,
     prepare_update_of_two_fields])
-def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
+def test_stop_moves_a_request_that_has_had_an_effect(
         unfenceable_cluster, connect, executor, silence_node, tmp_path, prepare_request):
     (tmp_path / "other").mkdir()
     unfenceable_cluster.run_cli("share", "add", "other", tmp_path / "other", "--write=*")
@@ -438,24 +438,17 @@ def test_stop_fails_a_request_that_cannot_be_withdrawn_and_moves_its_session(
     outcomes = [executor.submit(request) for request in requests]
     assert wait(outcomes, timeout=1).not_done
     stop_node_1(unfenceable_cluster)
-    # A close can be repeated, so it moves, and succeeds after the fence.
-    is_withdrawn = prepare_request in (prepare_close_beside_reader, prepare_locking_close)
-    for offset, (handle, outcome) in enumerate(zip(locked_handles, outcomes)):
+    for offset, handle in enumerate(locked_handles):
         handle.unlock(offset, 1)
-        assert is_withdrawn or has_unknown_outcome(outcome) or outcome.result() is None
     confirm_death(unfenceable_cluster)
-    if is_withdrawn:
-        assert [outcome.result(20) for outcome in outcomes] == [None] * FILE_COUNT
-    if prepare_request not in (prepare_disconnection, prepare_update_of_two_fields):
+    assert [outcome.result(20) for outcome in outcomes] == [None] * FILE_COUNT
+    if prepare_request is not prepare_update_of_two_fields:
         wait_until(lambda: not any(unfenceable_cluster.share_directory.glob("deleted*")), 10,
                    "the acknowledged deletions")
 
 
 @pytest.mark.parametrize("prepare_close", [
-    prepare_close_beside_reader, prepare_locking_close,
-    pytest.param(prepare_update_of_two_fields, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="a request that has had an effect cannot be withdrawn"))])
+    prepare_close_beside_reader, prepare_locking_close, prepare_update_of_two_fields])
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stop", "drain"])
 def test_waiting_change_survives_a_move_beside_a_silent_node(
         unfenceable_cluster, connect, executor, silence_node, is_stopped, prepare_close):
@@ -474,6 +467,28 @@ def test_waiting_change_survives_a_move_beside_a_silent_node(
     with run_set_up():
         confirm_death(unfenceable_cluster)
     assert has_moved and not any(map(has_unknown_outcome, outcomes))
+
+
+def test_moved_update_repeats_no_completed_step(unfenceable_cluster, connect, executor,
+                                                silence_node):
+    silent, session = connect(unfenceable_cluster, 2), connect(unfenceable_cluster, 1)
+    handles = [open_file(session, f"updated{index}", "rwd", "rwd") for index in range(FILE_COUNT)]
+    for index in range(FILE_COUNT):
+        open_file(silent, f"updated{index}", "d", "rwd")
+    silence_node()
+    outcomes = [executor.submit(handle.set_info, size=10, is_delete_pending=True)
+                for handle in handles]
+    paths = [unfenceable_cluster.share_directory / f"updated{index}" for index in range(FILE_COUNT)]
+    wait(outcomes, timeout=1)
+    waiting_paths = [path for path, outcome in zip(paths, outcomes)
+                     if not outcome.done() and path.stat().st_size == 10]
+    assert waiting_paths
+    for path in waiting_paths:
+        os.truncate(path, 20)
+    stop_node_1(unfenceable_cluster)
+    confirm_death(unfenceable_cluster)
+    assert [outcome.result(20) for outcome in outcomes] == [None] * FILE_COUNT
+    assert {path.stat().st_size for path in waiting_paths} == {20}
 
 
 def test_new_file_does_not_wait_for_the_record_of_its_inode_number(

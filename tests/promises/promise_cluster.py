@@ -541,9 +541,7 @@ class FaultInjector:
 
     def start_drain(self, node, observer):
         self.cluster.record_fault("drain", smb_nodes=[node], is_forced=True, is_handover=True)
-        thread = threading.Thread(
-            target=self.cluster.run_cli, args=(observer, "node", "drain", node.id, "--force")
-        )
+        thread = threading.Thread(target=self.cluster.drain_by_force, args=(observer, node))
         thread.start()
         return thread
 

@@ -69,6 +69,7 @@ CommandTask ReloadNodes(Context& context, const std::optional<std::uint32_t>& no
 }
 
 CommandTask RestartNode(Context& context, NodeStatus node) {
+  DisconnectionReporter reporter(context, node);
   const auto response = co_await RunNodeAction(context, NodeActionRequest::RESTART, node.id());
   if (!response) co_return Fail(response.error());
   const Time deadline = platform::ReadBootClock() + kHandoverTimeout + context.timeout;
@@ -80,6 +81,7 @@ CommandTask RestartNode(Context& context, NodeStatus node) {
     co_await SleepFor(context.session.GetLoop(), kConfigurationPollInterval);
     const auto status = co_await FetchClusterStatus(context);
     if (!status) co_return Fail(status.error());
+    reporter.HandleStatus(*status);
     const auto successor = std::ranges::find(status->nodes(), node.id(), &NodeStatus::id);
     if (successor == status->nodes().end()) continue;
     is_stopping = successor->incarnation() == node.incarnation();

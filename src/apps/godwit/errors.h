@@ -19,9 +19,10 @@ inline constexpr std::string_view kExitCodeHelp =
     "  0 success   1 other failure   2 invalid argument or configuration   3 not found\n"
     "  4 in use or locked   5 access denied   6 already exists\n"
     "  7 cluster unavailable or session lost   8 comparison failed\n"
-    "  9 incomplete result   10 doctor found a problem";
+    "  9 incomplete result   10 doctor found a problem   11 done, but clients were disconnected";
 inline constexpr int kIncompleteExitCode = 9;
 inline constexpr int kProblemExitCode = 10;
+inline constexpr int kDisconnectionExitCode = 11;
 
 int GetExitCode(Status status);
 

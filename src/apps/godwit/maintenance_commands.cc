@@ -5,6 +5,7 @@
 #include "apps/godwit/admin_requests.h"
 #include "apps/godwit/cluster_status.h"
 #include "apps/godwit/commands.h"
+#include "apps/godwit/node_actions.h"
 #include "platform/runtime/clock.h"
 
 namespace godwit::cli {
@@ -41,17 +42,24 @@ std::string DescribePendingWork(const proto::ClusterStatusResponse& status, std:
 }
 
 CommandTask ChangeMode(Context& context, std::uint32_t id, Request::Mode mode) {
+  std::optional<DisconnectionReporter> reporter;
+  if (mode == Request::DRAINED_BY_FORCE) {
+    const auto status = co_await FetchClusterStatus(context);
+    if (!status) co_return Fail(status.error());
+    const auto node = std::ranges::find(status->nodes(), id, &NodeStatus::id);
+    if (node != status->nodes().end()) reporter.emplace(context, *node);
+  }
   proto::AdminRequest request;
   request.mutable_node_mode()->set_node_id(id);
   request.mutable_node_mode()->set_mode(mode);
   if (auto changed = co_await SendChange(context, request); !changed) co_return changed;
 
-  request.mutable_cluster_status();
   const Time deadline = platform::ReadBootClock() + context.timeout;
   while (true) {
-    const auto response = co_await context.session.SendAdminRequest(request);
-    if (!response) co_return Fail(response.error());
-    const std::string work = DescribePendingWork(response->cluster_status(), id, mode);
+    const auto status = co_await FetchClusterStatus(context);
+    if (!status) co_return Fail(status.error());
+    if (reporter) reporter->HandleStatus(*status);
+    const std::string work = DescribePendingWork(*status, id, mode);
     if (work.empty()) co_return {};
     if (platform::ReadBootClock() >= deadline) {
       co_return FailLocally(
@@ -74,7 +82,13 @@ template <Request::Mode Mode>
 CommandTask ExcludeNode(Context& context, const MaintenanceArguments& arguments) {
   const CommandResult drained = co_await DrainNode(context, arguments);
   if (!drained && !arguments.is_forced) co_return drained;
-  co_return co_await ChangeMode(context, arguments.node_id, Mode);
+  const CommandResult excluded = co_await ChangeMode(context, arguments.node_id, Mode);
+  if (excluded && !drained) {
+    PrintDiagnostic("godwit: node {} was evicted with any sessions that it still had: {}\n",
+                    arguments.node_id, DescribeError(drained.error()));
+    context.exit_code = kDisconnectionExitCode;
+  }
+  co_return excluded;
 }
 
 MaintenanceArguments& DefineCommand(Command command,

@@ -1,5 +1,7 @@
 #include "apps/godwit/node_actions.h"
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "apps/godwit/output.h"
@@ -32,6 +34,20 @@ Task<Result<proto::ClusterStatusResponse, Error>> FetchClusterStatus(Context& co
   request.mutable_cluster_status();
   const auto response = co_await context.session.SendAdminRequest(std::move(request));
   co_return response.map(&proto::AdminResponse::cluster_status);
+}
+
+DisconnectionReporter::~DisconnectionReporter() {
+  if (latest_count_ == node_.disconnection_count()) return;
+  PrintDiagnostic("godwit: node {} has disconnected {} sessions that could not move; see its log\n",
+                  node_.id(), latest_count_ - node_.disconnection_count());
+  context_.exit_code = kDisconnectionExitCode;
+}
+
+void DisconnectionReporter::HandleStatus(const proto::ClusterStatusResponse& status) {
+  for (const auto& node : status.nodes()) {
+    if (node.id() == node_.id() && node.incarnation() == node_.incarnation())
+      latest_count_ = std::max(latest_count_, node.disconnection_count());
+  }
 }
 
 }  // namespace godwit::cli

@@ -200,7 +200,7 @@ Task<Status> QueryInfo(Session& session, Exchange& exchange) {
   co_return Status::kSuccess;
 }
 
-Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
+Task<Status> SetInfo(Session& session, RequestId id, const proto::SetInfoRequest& request) {
   const HandleId handle_id{request.handle_id()};
   files::AttributeUpdate update;
   if (request.has_access_time()) {
@@ -212,33 +212,35 @@ Task<Status> SetInfo(Session& session, const proto::SetInfoRequest& request) {
   }
   if (request.has_is_read_only()) update.is_read_only = request.is_read_only();
 
-  Status status = Status::kSuccess;
+  sessions::FileOperations& operations = session.GetOperations();
+  boost::container::small_vector<Function<Task<Status>()>, 3> steps;
   if (request.has_size()) {
-    status = co_await session.GetOperations().CallOnHandle(handle_id, &FileService::SetSize,
-                                                           request.size());
+    steps.emplace_back(
+        [&] { return operations.CallOnHandle(handle_id, &FileService::SetSize, request.size()); });
   }
-  // A step that follows an effect is repeated by itself, instead of the whole request.
-  bool has_effect = request.has_size();
-  const auto must_repeat_step = [&] {
-    if (status != Status::kWithdrawn || !has_effect) return false;
-    if (session.GetWithdrawer().IsMoveUrgent()) status = Status::kUnexpectedIoError;
-    return status == Status::kWithdrawn;
-  };
-  if (status == Status::kSuccess &&
-      (update.access_time || update.modification_time || update.is_read_only.has_value())) {
-    do {
-      status = co_await session.GetOperations().CallOnHandle(handle_id, &FileService::SetAttributes,
-                                                             update);
-    } while (must_repeat_step());
-    has_effect = true;
+  if (update.access_time || update.modification_time || update.is_read_only.has_value()) {
+    steps.emplace_back(
+        [&] { return operations.CallOnHandle(handle_id, &FileService::SetAttributes, update); });
   }
-  if (status == Status::kSuccess && request.has_is_delete_pending()) {
-    do {
-      status =
-          co_await session.GetOperations().SetDeletePending(handle_id, request.is_delete_pending());
-    } while (must_repeat_step());
+  if (request.has_is_delete_pending()) {
+    steps.emplace_back(
+        [&] { return operations.SetDeletePending(handle_id, request.is_delete_pending()); });
   }
-  co_return status;
+  sessions::RequestWithdrawer& withdrawer = session.GetWithdrawer();
+  for (std::uint32_t index = withdrawer.TakeCompletedStepCount(id); index < steps.size();) {
+    const Status status = co_await steps[index]();
+    if (status == Status::kSuccess) {
+      ++index;
+    } else if (status != Status::kWithdrawn || index == 0) {
+      co_return status;
+    } else if (withdrawer.CanMoveSteps()) {
+      withdrawer.SetCompletedStepCount(id, index);
+      co_return status;
+    } else if (withdrawer.IsMoveUrgent()) {
+      co_return Status::kUnexpectedIoError;
+    }
+  }
+  co_return Status::kSuccess;
 }
 
 Task<Status> ListDirectory(Session& session, Exchange& exchange) {
@@ -331,7 +333,7 @@ Task<Status> ExecuteAttempt(Session& session, Exchange& exchange) {
     case proto::Request::kQueryInfo:
       return QueryInfo(session, exchange);
     case proto::Request::kSetInfo:
-      return SetInfo(session, request.set_info());
+      return SetInfo(session, RequestId{request.id()}, request.set_info());
     case proto::Request::kMakeDirectory:
       return session.GetOperations().CreateDirectory(TreeId{request.make_directory().tree_id()},
                                                      request.make_directory().path());

@@ -50,7 +50,7 @@ bool SessionDrainer::PrepareDisconnections(Awaited awaited, Filter is_selected) 
         cached_files.insert(claim.file->key);
     }
     has_lock |= exclusions.locking_count > 0 ||
-                (exclusions.denying_count > 0 && awaited == Awaited::kLocksAndShareModes);
+                (exclusions.denying_count > 0 && awaited == Awaited::kExclusions);
   });
   if (now < *deadline_) {
     BreakWriteCaching(cached_files);

@@ -22,9 +22,8 @@ class SessionDrainer {
   // Is asked only about sessions that are not transferable.
   using Filter = absl::FunctionRef<bool(const Session&)>;
 
-  // What a preparation awaits without a timeout. Only share modes that deny reading or writing
-  // count.
-  enum class Awaited : std::uint8_t { kNothing, kLocks, kLocksAndShareModes };
+  // What a preparation awaits without a timeout. See Exclusions.
+  enum class Awaited : std::uint8_t { kNothing, kExclusions };
 
   explicit SessionDrainer(SessionManager& manager) : manager_(manager) {}
 

@@ -188,6 +188,8 @@ std::vector<wire::Session> SessionTransfer::ExportSession(const Session& session
   session.replay_log_.ExportState(*state.mutable_replay_log());
   for (const RequestId id : session.withdrawer_.GetWithdrawnRequests())
     state.mutable_replay_log()->add_withdrawn_request_ids(ToInteger(id));
+  for (const auto& [id, count] : session.withdrawer_.GetCompletedStepCounts())
+    (*state.mutable_completed_step_counts())[ToInteger(id)] = count;
   parts.push_back(std::move(state));
   for (wire::Session& part : parts) part.set_id(ToInteger(session.state_.id));
   return parts;
@@ -321,6 +323,8 @@ SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
   session->home_node_ = static_cast<NodeId>(state.home_node_id());
   session->handles_.SetLastId(state.last_handle_id());
   session->replay_log_.ImportState(state.replay_log());
+  for (const auto& [id, count] : state.completed_step_counts())
+    session->withdrawer_.SetCompletedStepCount(RequestId{id}, count);
   for (const wire::Session::Tree& tree : state.trees()) {
     session->trees_.Import(
         TreeId{tree.id()},

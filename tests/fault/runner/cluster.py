@@ -164,6 +164,11 @@ class Cluster:
         global_options = ["--config", self.configuration_path, "--node", node.id]
         return run_command(GODWIT, *global_options, *arguments, **options)
 
+    def drain_by_force(self, observer, node):
+        result = self.run_cli(observer, "node", "drain", node.id, "--force", check=False)
+        if result.returncode not in (0, 11):  # The second reports disconnections.
+            raise ScenarioFailure(f"the drain has exit code {result.returncode}: {result.stderr}")
+
     def get_status(self, observer):
         """Returns what `godwit status` prints through the node `observer`, or None."""
         result = self.run_cli(observer, "--timeout", 2, "status", "--json", check=False)

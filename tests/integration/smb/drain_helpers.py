@@ -7,6 +7,7 @@ import godwit
 from smb.raw_client import Status
 
 RANGE = (0, 10)
+DISCONNECTION_EXIT_CODE = 11
 
 
 def connect_at_public_address(cluster, smb_address):
@@ -24,8 +25,9 @@ def stop_node(cluster):
     cluster.terminate_node(1)
 
 
-def drain_node(cluster):
-    cluster.run_cli("node", "drain", 1, "--force")
+def drain_node(cluster, node_id=1, *options):
+    result = cluster.run_cli(*options, "node", "drain", node_id, "--force", check=False)
+    assert result.returncode in (0, DISCONNECTION_EXIT_CODE), result.stderr
 
 
 def open_and_lock(client, native_session, **contexts):

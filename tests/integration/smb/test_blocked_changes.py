@@ -11,6 +11,7 @@ import godwit
 import pytest
 
 from local_cluster import wait_until
+from smb.drain_helpers import drain_node
 from smb.drain_helpers import run_set_up
 from smb.leasing_client import LEASE, OPLOCK_BREAK, LeasingClient, encode_caching
 from smb.raw_client import (EMPTY_BODY, Command, Control, RawClient, Status, encode_create,
@@ -105,7 +106,7 @@ def test_blocked_write_does_not_replace_another_clients_save(mounted_cluster, co
         elif end == "logoff":
             old_client.send_request(Command.LOGOFF, EMPTY_BODY)
         else:
-            drain = executor.submit(cluster.run_cli, "--node", 1, "node", "drain", 0, "--force")
+            drain = executor.submit(drain_node, cluster, 0, "--node", 1)
         wait_until(lambda: not has_session(cluster, old_client))
         save = start_save(executor, client)
     if end == "forced_drain":
@@ -316,7 +317,7 @@ def test_native_save_waits_for_the_blocked_write_of_a_silent_node(
         save_natively("other")
         if is_moved:
             # --force closes the fixture's SMB session, and moves native ones.
-            cluster.run_cli("--node", 1, "node", "drain", session.node_id, "--force")
+            drain_node(cluster, session.node_id, "--node", 1)
         save = executor.submit(save_natively, "file")
         wait([save], SAVE_TIME)
         is_saved = save.done()

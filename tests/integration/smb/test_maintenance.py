@@ -7,10 +7,28 @@ import pytest
 
 from local_cluster import wait_until
 from protocol.raw_client import get_node_address
+from smb.drain_helpers import DISCONNECTION_EXIT_CODE
 from smb.raw_client import RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address, run_smbclient
 
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
+
+
+def check_disconnection(cluster, *arguments):
+    result = cluster.run_cli("node", *arguments, check=False)
+    assert result.returncode == DISCONNECTION_EXIT_CODE, result.stderr
+    assert "node 1 has disconnected 1 sessions" in result.stderr
+
+
+@pytest.mark.parametrize("arguments", ["restart 1", "restart --all", "ban 1 --force"])
+def test_command_fails_if_it_disconnects_a_client(start_cluster, connect_smb, arguments):
+    cluster = start_cluster(2, restart=True)
+    client = connect_smb(cluster, 1)
+    client.open_file("file")
+    check_disconnection(cluster, *arguments.split())
+    with pytest.raises(ConnectionError):
+        client.receive_response()
+    cluster.run_cli("node", *arguments.split())  # Only its own disconnections count.
 
 
 def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_smb):
@@ -21,7 +39,7 @@ def test_drain_waits_for_a_session_unless_it_is_forced(fresh_cluster, connect_sm
     assert result.returncode != 0 and "--force" in result.stderr
     assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
 
-    fresh_cluster.run_cli("node", "drain", 1, "--force")
+    check_disconnection(fresh_cluster, "drain", 1, "--force")
     with pytest.raises(ConnectionError):
         client.receive_response()
     assert other_client.try_open("file") == Status.SUCCESS

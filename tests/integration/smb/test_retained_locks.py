@@ -14,7 +14,7 @@ import pytest
 import godwit
 from local_cluster import wait_until
 from smb.drain_helpers import (RANGE, connect_at_public_address, drain_node, open_and_lock,
-                               run_set_up, stop_node)
+                               stop_node)
 from smb.leasing_client import LeasingClient, LinuxClient
 from smb.raw_client import (EMPTY_BODY, EXCLUSIVE, UNLOCK, Command, Status, encode_lock,
                             encode_read, encode_write)
@@ -516,14 +516,17 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(
     wait_until(lambda: not os.path.exists(f"/proc/{pid}"), description="the exit")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="this handle cannot reconnect")
 def test_stop_keeps_share_mode_of_handle_that_is_not_durable(fresh_cluster, connect_leasing):
-    with run_set_up():
-        connect_leasing(fresh_cluster, 1).open_file("file", share="r")
-        other = connect_leasing(fresh_cluster, 0)
-        stop_node(fresh_cluster)
-    assert other.try_open("file") == Status.SHARING_VIOLATION
+    client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
+    file_id = client.open_file("file", share="r")
+    with ThreadPoolExecutor(1) as executor:
+        stop = executor.submit(stop_node, fresh_cluster)
+        wait_until(lambda: fresh_cluster.get_node_status(1)["state"] != "active")
+        time.sleep(6)  # Longer than the preparation of a disconnection.
+        assert other.try_open("file") == Status.SHARING_VIOLATION
+        assert client.write_data(file_id, 0, b"x") == client.close_file(file_id) == Status.SUCCESS
+    stop.result()
+    assert other.try_open("file") == Status.SUCCESS
 
 
 def test_drained_node_accepts_logons_while_smb_sessions_keep_its_address(

@@ -13,9 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from administration.helpers import read_log
 from local_cluster import get_program_path, run_cluster, wait_until
 from namespace_cluster import NamespaceCluster, run_ip
 from slow_storage import SlowStorage
+from smb.drain_helpers import DISCONNECTION_EXIT_CODE
 from smb.raw_client import (Command, RawClient, Status, answer_challenge, encode_close,
                             encode_read, encode_text)
 from smb.test_connection_moves import SUBNETS, MovingAddress, find_holder
@@ -56,6 +58,21 @@ def test_stop_disconnects_only_the_client_of_a_deleted_share(fresh_cluster, conn
         fresh_cluster.terminate_node(1)
     with pytest.raises(ConnectionError):
         reader.close_file(file_id)
+
+
+def test_refused_address_has_no_warning_for_each_session(start_cluster, connect_smb):
+    cluster = start_cluster(2)
+    directory = cluster.share_directory.parent / "retired"
+    directory.mkdir()
+    cluster.run_cli("share", "add", "retired", directory, "--write=*")
+    MovingAddress(cluster)
+    for _ in range(30):
+        client = connect_smb(cluster, 1)
+        assert client.connect_tree("retired") == client.try_open("notes") == Status.SUCCESS
+    shutil.rmtree(directory)
+    cluster.run_cli("--node", 0, "--timeout", 1, "node", "drain", 1, check=False)
+    wait_until(lambda: "from moving" in read_log(cluster, 1))
+    assert read_log(cluster, 1).count("warning") < 30
 
 
 def test_blocked_tree_connect_moves(fresh_cluster, connect_smb, exit_stack, tmp_path):
@@ -186,6 +203,8 @@ def test_restart_waits_for_a_share_mode_that_cannot_move(start_cluster, connect_
             wait_until(lambda: cluster.get_node_status(1)["state"] == "draining")
             restart.terminate()
             os.kill(cluster.get_node_status(1)["pid"], signal.SIGTERM)
+            assert other.try_open("document") == Status.SHARING_VIOLATION
+            assert client.close_file(file_id) == Status.SUCCESS
     with pytest.raises(ConnectionError):
         client.receive_frame()
     state = "active" if ending == "close" else "down"
@@ -207,8 +226,9 @@ def test_restart_waits_for_the_response_that_releases_a_file(start_slow_cluster,
             client.send_request(command, encode_close(file_id) if command == Command.CLOSE
                                 else struct.pack("<H2x", 4))
             rule.wait_until_blocked()
-            restart = executor.submit(cluster.run_cli, "--node", 2, "node", "restart", 1)
+            restart = executor.submit(cluster.run_cli, "--node", 2, "node", "restart", 1,
+                                      check=False)
             wait_until(lambda: cluster.get_node_status(1)["state"] == "draining")
             time.sleep(0.7)  # A drain that did not wait would disconnect the client meanwhile.
         assert client.receive_final_response().status == Status.SUCCESS
-    restart.result()
+    assert restart.result().returncode == DISCONNECTION_EXIT_CODE

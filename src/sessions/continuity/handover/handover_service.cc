@@ -247,9 +247,10 @@ bool HandoverService::ReportProgress(bool has_sessions_to_move) {
       (!has_sessions_to_move ||
        session_mover_.CanSessionsStay(buckets_.IsFenceLate(), staying_addresses)) &&
       !placement_.HasLeavingAddress(staying_addresses) && dependencies_.addresses.IsIdle();
-  dependencies_.set_move_progress(
-      {is_idle ? messenger_.GetView().generation : Generation{}, drainer_.IsVacant()});
-  return drainer_.CheckCompletion() && is_idle;
+  const bool is_complete = drainer_.CheckCompletion();
+  dependencies_.set_move_progress({is_idle ? messenger_.GetView().generation : Generation{},
+                                   drainer_.IsVacant(), drainer_.GetDisconnectionCount()});
+  return is_complete && is_idle;
 }
 
 }  // namespace godwit::handover

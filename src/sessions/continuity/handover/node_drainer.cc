@@ -31,6 +31,8 @@ constexpr Duration kCloseTimeout = 10s;
 constexpr Duration kLateFenceCloseTimeout = 2s;
 // For at most this time, the last node's stop postpones its timeout until it holds the addresses.
 constexpr Duration kLastStopAddressTimeout = 10s;
+// `godwit node restart` learns of disconnections only from the heartbeats that precede the exit.
+constexpr Duration kReportDuration = 2s;
 // After more failures, which take about 2 s, a forced drain no longer keeps a session's address.
 constexpr int kMaxPinningFailureCount = 1;
 
@@ -83,7 +85,7 @@ bool NodeDrainer::AdvanceDrain() {
   // A client can lose its connection until its session has left.
   if (!awaited_addresses.empty()) has_handed_over_handles_ = false;
   using enum sessions::SessionDrainer::Awaited;
-  const auto awaited = CanReleaseLocks() ? kNothing : IsRestart() ? kLocksAndShareModes : kLocks;
+  const auto awaited = CanReleaseLocks() ? kNothing : kExclusions;
   const auto must_disconnect = std::bind_front(&NodeDrainer::MustDisconnect, this);
   if (!awaited_addresses.empty() || !drainer.PrepareDisconnections(awaited, must_disconnect))
     return GetTime() < *force_start_time_ + kForcedCloseDelay;
@@ -202,6 +204,7 @@ void NodeDrainer::HandleRefusedSession(const SessionPointer& session) {
   environment_.logger.warn(
       "closing handles that cannot be handed over: user={:?} client={} count={}",
       session->GetUser().name, session->GetAttachment().client_address, handle_ids.size());
+  CountDisconnection();
   for (const sessions::HandleId id : handle_ids) tasks_.Spawn(CloseHandle(session, id));
 }
 
@@ -210,8 +213,12 @@ bool NodeDrainer::CanReleaseLocks() const {
 }
 
 bool NodeDrainer::CanClose(const Session& session) const {
-  return CanReleaseLocks() ||
-         (IsRestart() ? session.GetHandleCount() : session.GetLockCount()) == 0;
+  if (CanReleaseLocks()) return true;
+  if (IsRestart()) return session.GetHandleCount() == 0;
+  sessions::Exclusions exclusions;
+  for (const auto& [id, entry] : session.GetHandles().GetEntries())
+    exclusions.AddHandle(*entry.handle);
+  return session.GetLockCount() + exclusions.denying_count == 0;
 }
 
 bool NodeDrainer::IsStopInView() const {
@@ -231,10 +238,16 @@ Task<> NodeDrainer::CloseSession(SessionPointer session) {
   environment_.logger.warn("closing a session that cannot be handed over: user={:?} client={}",
                            session->GetUser().name, session->GetAttachment().client_address);
   environment_.counters.Increment("handover.closed_sessions");
+  CountDisconnection();
   ++close_count_;
   std::ignore =
       co_await sessions_.ForceCloseSession(session->GetId(), sessions::DurableHandles::kKeep);
   --close_count_;
+}
+
+void NodeDrainer::CountDisconnection() {
+  ++disconnection_count_;
+  report_end_time_ = environment_.scheduler.GetTime() + kReportDuration;
 }
 
 std::size_t NodeDrainer::CountRemainingWork() const {
@@ -303,6 +316,10 @@ Task<> NodeDrainer::CompleteStop(Callback completion) {
   // The last enabled node keeps serving, so further sessions can end meanwhile.
   std::set<sessions::SessionId> awaited_ids;
   for (const auto& [id, session] : releasing_sessions) awaited_ids.insert(id);
+  sessions_.VisitSessions([this](const Session& session) {
+    if (!session.GetAttachment().is_transferable || session.GetHandleCount() > 0)
+      CountDisconnection();
+  });
   const Time start_time = environment_.scheduler.GetTime();
   while (!awaited_ids.empty()) {
     const bool is_fence_late = buckets_.IsFenceLate();
@@ -318,6 +335,8 @@ Task<> NodeDrainer::CompleteStop(Callback completion) {
     std::erase_if(awaited_ids,
                   [&](sessions::SessionId id) { return !releasing_sessions.contains(id); });
   }
+  while (is_restart_ && environment_.scheduler.GetTime() < report_end_time_)
+    co_await SleepFor(environment_.scheduler, kClosePollInterval);
   completion();
 }
 

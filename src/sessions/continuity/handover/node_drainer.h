@@ -37,6 +37,8 @@ class NodeDrainer {
   bool CheckCompletion();
   // Returns true if this node has no session, address or disconnected handle.
   bool IsVacant() const;
+  // Returns how many sessions it has ended, or closed handles of, since this process's start.
+  std::uint64_t GetDisconnectionCount() const { return disconnection_count_; }
 
   // Returns true if the session's public address leaves this node without waiting for it.
   bool MustYieldAddress(const sessions::Session& session) const;
@@ -61,6 +63,7 @@ class NodeDrainer {
   Task<> HandOverHandles();
   Task<> CloseHandle(sessions::SessionPointer session, sessions::HandleId handle_id);
   Task<> CloseSession(sessions::SessionPointer session);
+  void CountDisconnection();
   // Counts the sessions, and their handles that are being synced.
   std::size_t CountRemainingWork() const;
   Task<> WaitForStopTimeout();
@@ -84,6 +87,8 @@ class NodeDrainer {
   Time next_offer_time_ = Time::min();  // Of the handles, in a drain that is not forced.
   bool has_close_timed_out_ = false;
   std::size_t close_count_ = 0;  // Of sessions and handles, in progress.
+  std::uint64_t disconnection_count_ = 0;
+  Time report_end_time_ = Time::min();  // Of the latest disconnection.
 
   bool is_stopping_ = false;
   bool is_restart_ = false;

@@ -81,7 +81,11 @@ Task<SessionList> Source::MoveSessions(Moves moves, bool is_forced) {
     std::erase_if(sessions, [](const SessionPointer& session) { return session->HasEnded(); });
   }
   for (const auto& [destination, sessions] : moves) {
-    for (const SessionPointer& session : sessions) session_transfer_.SetQuiesced(*session, true);
+    for (const SessionPointer& session : sessions) {
+      session_transfer_.SetQuiesced(*session, true);
+      session->GetWithdrawer().SetCanMoveSteps(messenger_.GetView().cluster_version >=
+                                               cluster_log::kRelease05Version);
+    }
   }
   environment_.counters.Increment("handover.quiesced");
 
@@ -305,11 +309,13 @@ void Source::RecordRefusal(const sessions::Session& session, NodeId destination,
   ++failure_counts_[session.GetId()];
   environment_.counters.Increment("handover.refused");
   Refusals& refusals = refusals_[session.GetId()];
-  if (!refusals.contains(destination) && roots.empty()) {
+  // An address can have thousands of sessions, of which AddressMover names a few if it stays.
+  const bool is_logged = session.GetAttachment().is_transferable && !refusals.contains(destination);
+  if (is_logged && roots.empty()) {
     environment_.logger.info(
         "cannot hand over the session of user={:?} client={}: destination={} is full",
         session.GetUser().name, session.GetAttachment().client_address, destination);
-  } else if (!refusals.contains(destination)) {
+  } else if (is_logged) {
     environment_.logger.warn(
         "cannot hand over the session of user={:?} client={}: destination={} cannot open path={:?}",
         session.GetUser().name, session.GetAttachment().client_address, destination,

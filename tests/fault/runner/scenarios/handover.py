@@ -32,7 +32,7 @@ def drain_nodes_with_smb_sessions(experiment):
     for node in experiment.iterate_targets():
         observer = experiment.choose_node(node)
         with experiment.record_fault("forced drain", smb_nodes=[node.id]):
-            experiment.cluster.run_cli(observer, "node", "drain", node.id, "--force")
+            experiment.cluster.drain_by_force(observer, node)
         time.sleep(1)
         experiment.cluster.run_cli(observer, "node", "enable", node.id)
 

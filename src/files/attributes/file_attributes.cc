@@ -13,6 +13,7 @@
 #include "files/io/cache_owners.h"
 #include "files/io/data_cache.h"
 #include "files/io/modification_claims.h"
+#include "files/open/open_rules.h"
 #include "files/streams/stream_data.h"
 #include "files/transient_errors.h"
 #include "namespace/resolution/nested_volumes.h"
@@ -184,8 +185,9 @@ Task<Result<FileInfo>> FileAttributes::CheckPathAccess(const Tree& tree, std::st
                                                        AccessMask access) {
   auto normalized_path = NormalizeClientPath(tree, path);
   if (!normalized_path) co_return Fail(normalized_path.error());
-  const auto location =
-      co_await resolver_.ResolvePath(tree, std::move(*normalized_path), {.can_lock_names = true});
+  const auto location = co_await resolver_.ResolvePath(
+      tree, std::move(*normalized_path),
+      {.follows_last_link = !OpensLinkItself({.access = access}), .can_lock_names = true});
   if (!location && location.error() == Status::kNotSameDevice) {
     const auto nested = co_await volumes_.EnterVolume(tree, path);
     if (!nested) co_return Fail(nested.error());

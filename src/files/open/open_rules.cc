@@ -32,7 +32,7 @@ Access GetInitialAccess(const OpenOptions& options) {
 }
 
 bool OpensLinkItself(const OpenOptions& options) {
-  return GetInitialAccess(options) == Access::kDelete;
+  return options.is_for_restoration || GetInitialAccess(options) == Access::kDelete;
 }
 
 Status CheckOptions(const Tree& tree, const OpenOptions& options) {

@@ -16,7 +16,8 @@ CreateAction GetActionOnExistingFile(Disposition disposition);
 locking::Access GetInitialAccess(const OpenOptions& options);
 
 // An open that deletes or renames, and accesses no data, does not follow a symbolic link in the
-// path's last name.
+// path's last name. Nor does a restoration, because a handle's path names the very file that it
+// has.
 bool OpensLinkItself(const OpenOptions& options);
 
 Status CheckOptions(const Tree& tree, const OpenOptions& options);

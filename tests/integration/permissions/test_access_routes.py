@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 import godwit
-from permissions.share_site import UIDS
+from permissions.share_site import GID, UIDS, Site
 from permissions.windows_client import (ALLOW, BACKUP_INTENT, DACL_PART, DELETE, DIRECTORY,
                                         EVERYONE, FULL, OVERWRITE_IF, READ, SECURITY_INFO)
 from smb.raw_client import Command, RawClient, Status, encode_text
@@ -101,6 +101,24 @@ def test_reconnection_through_another_node_needs_the_path(checking_site, connect
         site.set_acl("hr", *PRIVATE)
     status = connect_user(site, "erik", 1).reconnect_handle("hr/plan", handle).status
     assert status == (Status.OBJECT_NAME_NOT_FOUND if is_closed else Status.SUCCESS)
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_handles_of_a_link_and_through_it_reconnect(restricted_root_cluster, exit_stack,
+                                                    connect_user, crashes):
+    """erik may delete the symbolic link, but only read its target."""
+    site = Site(restricted_root_cluster, exit_stack, 0, GID)
+    (site.directory / "library").mkdir(0o755)
+    (site.directory / "library/plan").touch(0o644)
+    (site.directory / "link").symlink_to("library/plan")
+    site.cluster.run_cli("share", "refresh", site.share)
+    first = connect_user(site, "erik", 1)
+    handles = [first.open_durable("link", access=access, share="rwd", disposition=1)
+               for access in "dr"]
+    site.cluster.kill_node(1) if crashes else first.close()
+    second = connect_user(site, "erik", 0)
+    for handle in handles:
+        assert second.reconnect_handle("link", handle).status == Status.SUCCESS
 
 
 @pytest.mark.parametrize("node_id", [0, 1])

@@ -51,10 +51,15 @@ to move. Only a change of a node's presence can lose a report, and only that now
 
 **What went wrong:** a node that is partitioned from its peers never learns of their suspicion. It kept its clients'
 leases until its restart, and the fault checker saw listings that were 2.4 s out of date. It now breaks them when the probes stop.
-A single failed link still delays a break, since no change waits for one: by 3.0 s in a partial partition, and by 4.5 s
-when only its TCP connection is dead. By reading, the report waits on that link, to the master or from it, and the holder cannot tell that from no change. A suspicion
-needs other nodes' votes, which still hear both ends, so only an eviction ends the leases. A fix would have the sender of an unacknowledged report tell all nodes,
-through a third, to grant no directory lease until it is delivered. That is not built.
+A single failed link delayed a break too: by 3.0 s in a partial partition, and by 4.5 s
+when only its TCP connection was dead. The report waited on that link, to the master or from it, and the holder cannot tell that from no change. A suspicion
+needs other nodes' votes, which still hear both ends.
+
+| Option for an unacknowledged report | Verdict |
+|---|---|
+| The holder ends its leases when a heartbeat is late | Heartbeats use another transport, and the failed link can be between two other nodes |
+| The sender tells all nodes, through a third, to grant no directory lease until it is delivered | It needs a state with an end, and costs all leases for one report |
+| **The sender repeats the report through other members** | Chosen. A repetition is harmless, so it needs no state at the recipient |
 
 ## Direct changes
 

@@ -8,7 +8,13 @@ in another directory.
 **Cause.** No change waits for the break, and its report waits on a failed link until an eviction. A write is reported only to the
 directory of the handle's name.
 
-**Open.** A fix for the link [is designed, but not built](../directory-leases.md#no-change-waits). A listing with links limits its
-lease to 1 s.
+**Fix.** The recipient acknowledges each report and break. After 0.1 to 0.2 s without that, the sender repeats it through up to three other
+members ([why](../directory-leases.md#no-change-waits)). A listing with a hard or symbolic link ends its lease at once.
 
-**Expected failures.** `test_break_is_in_time_beside_a_failed_link`, `test_write_through_another_name_breaks_the_lease_at_once`.
+**Cost.** One more message per batch of reports, only in directories with leases. A directory with links is not cached under a lease.
+
+**Limit.** In a cluster of two, or if none of those members reaches the recipient, the break waits for the link or an eviction. The holder
+cannot tell that from no change, and a change that waited for it would wait for every silent node.
+
+**Tests.** `test_break_is_in_time_beside_a_failed_link` and `test_lease_does_not_hide_a_write_through_another_name`. The former expected failure of the first name
+wrote before its lease was granted, so it awaited a break that was not due. It now writes afterwards, and fails on 0.4.0.

@@ -7,8 +7,8 @@ the old size.
 
 **Cause.** A change is reported only to the directories of the handle's own names, and no node knows the others.
 
-**Fix.** A lease ends 1 s after a listing that has such an entry.
+**Fix.** A listing that has such an entry ends the lease. A first fix did so after 1 s, during which the listing could be outdated.
 
-**Cost.** Such a directory is cached for only 1 s, and can be outdated for that long.
+**Cost.** Such a directory is not cached under a lease.
 
 **Tests.** `test_lease_does_not_hide_a_write_through_another_name`.

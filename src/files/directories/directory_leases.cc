@@ -16,8 +16,6 @@ using records::RecordKey;
 
 // A registration outlasts its leases by up to this time, for the next open and for a moving lease.
 constexpr Duration kIdleCheckInterval = 10s;
-// A change through another name is reported only to that name's directory.
-constexpr Duration kLinkLeaseDuration = 1s;
 
 }  // namespace
 
@@ -54,8 +52,9 @@ void DirectoryLeases::NoteListing(const RecordKey& directory, const ListPage& pa
     return entry.info.is_directory ? entry.is_symbolic_link && !entry.info.is_dfs_link
                                    : entry.is_symbolic_link || entry.info.link_count > 1;
   };
+  // A change through another name is reported only to that name's directory.
   if (FindRegistration(directory) != nullptr && std::ranges::any_of(page.entries, has_other_name))
-    LimitLifetime(directory, environment_.scheduler.GetTime() + kLinkLeaseDuration);
+    LimitLifetime(directory, environment_.scheduler.GetTime());
 }
 
 void DirectoryLeases::LimitLifetime(const RecordKey& directory, Time expiry_time) {

@@ -9,5 +9,6 @@ godwit_add_library(directory_records
     name_service.cc
     outbox.cc
     query_server.cc
+    report_relay.cc
   DEPENDS absl::flat_hash_map absl::inlined_vector absl::node_hash_set godwit::effects
           godwit::membership godwit::namespace_proto godwit::recovery)

@@ -24,12 +24,14 @@ bool IsSourceSole(const DirectoryRecord& record, NodeId sender,
 DirectoryMaster::DirectoryMaster(Environment environment, Storage& storage,
                                  records::RecordManager& records,
                                  const recovery::Recovery& recovery, Outbox& outbox,
-                                 std::size_t max_byte_count, PatternMatcher match_pattern)
+                                 ReportRelay& relay, std::size_t max_byte_count,
+                                 PatternMatcher match_pattern)
     : environment_(environment),
       records_(records),
       buckets_(records.GetBuckets()),
       recovery_(recovery),
       outbox_(outbox),
+      relay_(relay),
       store_(environment, storage, max_byte_count),
       queries_(environment, buckets_, store_, outbox, match_pattern),
       locks_(environment.counters, buckets_, records.GetBounds(), recovery, outbox,
@@ -299,11 +301,12 @@ void DirectoryMaster::BreakLeases(DirectoryRecord& record, NodeId sender,
                                   const wire::Request& request) {
   record.lease_version = LeaseVersion{store_.TakeStamp()};
   for (const NodeId node : record.lease_nodes) {
-    wire::LeaseBreak& message = *outbox_.GetMessage(node).add_lease_breaks();
+    wire::LeaseBreak message;
     *message.mutable_directory() = request.directory();
     message.set_version(ToInteger(record.lease_version));
     message.set_spared_lease(request.report_change().spared_lease());
     message.set_is_applied(node == sender && request.report_change().is_applied());
+    relay_.SendBreak(node, std::move(message));
   }
 }
 

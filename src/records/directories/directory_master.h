@@ -6,6 +6,7 @@
 #include "records/directories/lock_scope.h"
 #include "records/directories/lock_server.h"
 #include "records/directories/query_server.h"
+#include "records/directories/report_relay.h"
 
 namespace godwit::names {
 
@@ -14,8 +15,8 @@ namespace godwit::names {
 class DirectoryMaster {
  public:
   DirectoryMaster(Environment environment, Storage& storage, records::RecordManager& records,
-                  const recovery::Recovery& recovery, Outbox& outbox, std::size_t max_byte_count,
-                  PatternMatcher match_pattern);
+                  const recovery::Recovery& recovery, Outbox& outbox, ReportRelay& relay,
+                  std::size_t max_byte_count, PatternMatcher match_pattern);
 
   void HandleRequest(NodeId sender, const wire::Request& request);
   void HandleAnnouncement(NodeId sender, const wire::Announcement& announcement) {
@@ -56,6 +57,7 @@ class DirectoryMaster {
   const records::BucketMap& buckets_;
   const recovery::Recovery& recovery_;
   Outbox& outbox_;
+  ReportRelay& relay_;
   DirectoryStore store_;
   QueryServer queries_;
   LockServer locks_;

@@ -69,14 +69,15 @@ NameService::NameService(Environment environment, Storage& storage, records::Rec
       buckets_(records.GetBuckets()),
       registrations_(records.GetRegistrations()),
       outbox_(environment, buckets_, lease, std::move(sender)),
-      master_(environment, storage, records, recovery, outbox_, options.max_cache_byte_count,
-              match_pattern),
+      master_(environment, storage, records, recovery, outbox_, relay_,
+              options.max_cache_byte_count, match_pattern),
       locks_(environment, buckets_, records.GetBounds(), registrations_, outbox_),
       bucket_change_(environment.scheduler) {
   recovery.SetListener(*this);
 }
 
 void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message) {
+  relay_.HandleMessage(sender, message);
   for (const wire::Request& request : message.requests()) master_.HandleRequest(sender, request);
   for (const wire::Reply& reply : message.replies()) HandleReply(reply);
   for (const wire::Announcement& announcement : message.announcements())
@@ -101,8 +102,10 @@ void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message
 void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   master_.HandleBucketChange(dead_nodes);
   // A view that changes no node's presence, as that of a drain, loses no report.
-  if (lease_listener_ != nullptr && buckets_.GetLastMoveEpoch() == buckets_.GetEpoch())
-    lease_listener_->BreakAllLeases();
+  if (buckets_.GetLastMoveEpoch() == buckets_.GetEpoch()) {
+    relay_.DiscardReports();
+    if (lease_listener_ != nullptr) lease_listener_->BreakAllLeases();
+  }
   Outbox::Report report;
   locks_.HandleBucketChange(report);
   claim_registrar_.UpdateAllRegistrations();
@@ -284,9 +287,7 @@ void NameService::UnregisterLeases(const records::RecordKey& directory) {
 
 void NameService::ReportChange(const records::RecordKey& directory,
                                records::LeaseTag spared_lease) {
-  wire::Request::Change& change = *outbox_.AddRequest({directory}, "").mutable_report_change();
-  change.set_spared_lease(ToInteger(spared_lease));
-  change.set_is_applied(true);
+  relay_.SendReport({directory}, spared_lease, /*is_applied=*/true);
   if (lease_listener_ != nullptr) lease_listener_->BreakLeases(directory, spared_lease);
 }
 
@@ -295,7 +296,7 @@ void NameService::ReleaseClaim(std::uint64_t id) {
   claim_registrar_.RemoveUse(claim.directory.key);
   // A destructor must not call the listener, so the master's break returns to this node too.
   if (claim.has_leases && !claim.is_reported)
-    outbox_.AddRequest(claim.directory, "").mutable_report_change();
+    relay_.SendReport(claim.directory, /*spared_lease=*/{}, /*is_applied=*/false);
   wire::Request::ReleaseClaim& release =
       *outbox_.AddRequest(claim.directory, claim.key).mutable_release_claim();
   release.set_claim_id(id);

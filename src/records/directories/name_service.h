@@ -197,6 +197,7 @@ class NameService final : recovery::TakeoverListener {
   const records::BucketMap& buckets_;
   records::Registrations& registrations_;
   Outbox outbox_;
+  ReportRelay relay_{environment_, buckets_, outbox_};
   DirectoryMaster master_;
   std::uint64_t last_request_id_ = 0;
   LockClient locks_;

@@ -228,7 +228,7 @@ def test_lease_does_not_hide_a_write_through_another_name(start_cluster, connect
     assert holder.list_names(handle.file_id) == ["plan"]
     file_id = writer.open_file("file")
     assert writer.write_data(file_id, 0, b"x") == writer.close_file(file_id) == Status.SUCCESS
-    assert holder.receive_break().key == handle.key
+    assert [notification.key for notification in holder.take_breaks()] == [handle.key]
 
 
 def test_node_that_hears_no_peer_breaks_its_leases(start_cluster, connect):

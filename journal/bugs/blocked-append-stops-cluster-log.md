@@ -8,7 +8,12 @@ node's crash ended that: its locks were released after 5 s, and the member that 
 
 **Cause.** Another member takes over only to append an eviction or a death. The master's own eviction after 30 s is an append too.
 
-**Open.** No fix was tried. The master could stop its renewals after 30 s in one call of the log. But while that call is blocked its process cannot
-exit, so only a fence that does not await the exit would release its locks.
+**Fix.** A heartbeat states that an append of a view, a batch or an address assignment has taken 5 s. If the master's does, another member appends
+a view 2 s later, and so becomes the master. The log has one winner per index, so the blocked append is then void. A read of the log that has taken 5 s is repeated.
 
-**Expected failure.** `test_drain_ends_beside_a_blocked_append`.
+**Cost.** On FUSE, the kernel keeps the log's directory locked during the blocked call. That node then reads no view, and is evicted about 11 s later like any member
+without storage. Its clients lose their locks, which they kept while the whole cluster waited.
+
+**Limit.** Nodes that share one mount share that lock, so no member can append. The former expected failure had one mount; the tests have one per node.
+
+**Tests.** `tests/storage/test_blocked_master.py`, `MasterWhoseAppendStaysBlockedIsReplaced` and `BlockedReadOfTheLogIsRepeated`.

@@ -8,6 +8,13 @@ exceeds `fence_agent_timeout_ms`.
 **Cause.** Only two members run the agent, [because a power switch executes commands in turn](../limits-of-failover.md). Each run
 is killed after the same timeout, 10 s by default.
 
-**Open.** Not attempted.
+**Fix.** Each fence that times out doubles the member's timeout, up to eight times the configured one, until no node awaits a fence. Its heartbeats state the current value.
 
-**Expected failures.** `test_release_is_in_time_after_both_fencing_members_have_failed`, `test_agent_that_needs_11_s_succeeds`.
+**Cost.** A hanging agent is repeated less often.
+
+**Test.** `AgentThatExceedsItsTimeoutGetsMoreTime`.
+
+**Open.** No number of fencing members keeps P3 [with a slow power switch](../limits-of-failover.md#a-power-switch-and-two-failed-members). After the failure of all nodes, a non-member's agent
+has only the configured timeout, because whoever finds its announcement waits that long before it admits the target.
+
+**Expected failure.** `test_release_is_in_time_after_both_fencing_members_have_failed`.

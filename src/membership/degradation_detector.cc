@@ -12,9 +12,13 @@ namespace {
 constexpr std::size_t kProbedPeerCount = 3;
 // A link that was never late for this many periods shows that neither of its ends is slow.
 constexpr int kMinPromptPeriodCount = 3;
+constexpr std::size_t kMinAccuserCount = kProbedPeerCount / 2 + 1;
 constexpr int kSlowStorageFactor = 10;
 // During a degradation, a bad period undoes this many good ones.
 constexpr int kRelapseScore = 5;
+
+constexpr std::string_view kSlowMessagesCause =
+    "its messages to other nodes are slow; check its network and its processor load";
 
 }  // namespace
 
@@ -41,11 +45,10 @@ void DegradationDetector::HandleView(const cluster_log::View& view) {
 
 void DegradationDetector::HandleMessage(NodeId sender, const proto::LatencyProbe& message) {
   if (!message.has_answer()) {
+    if (message.is_recipient_slow()) accuser_ids_.insert(sender);
     proto::LatencyProbe response = message;
     proto::LatencyProbe::Answer& answer = *response.mutable_answer();
-    answer.set_is_prompt_with_others(std::ranges::any_of(peers_, [sender](const auto& entry) {
-      return entry.first.id != sender && entry.second.prompt_period_count >= kMinPromptPeriodCount;
-    }));
+    answer.set_is_prompt_with_others(IsPromptWithOthers(sender));
     answer.set_renewal_ns(previous_renewal_time_.count());
     return SendMessage(sender, std::move(response));
   }
@@ -56,6 +59,13 @@ void DegradationDetector::HandleMessage(NodeId sender, const proto::LatencyProbe
     peer.is_prompt_with_others = message.answer().is_prompt_with_others();
     peer.renewal_time = Duration(message.answer().renewal_ns());
   }
+}
+
+bool DegradationDetector::IsPromptWithOthers(NodeId excluded_id) const {
+  return std::ranges::any_of(peers_, [excluded_id](const auto& entry) {
+    return entry.first.id != excluded_id &&
+           entry.second.prompt_period_count >= kMinPromptPeriodCount;
+  });
 }
 
 void DegradationDetector::SendMessage(NodeId recipient, proto::LatencyProbe message) {
@@ -71,6 +81,9 @@ void DegradationDetector::HandleTick() {
     peer.probe_time = environment_.scheduler.GetTime();
     proto::LatencyProbe probe;
     probe.set_send_time_ns(peer.probe_time.time_since_epoch().count());
+    // Only a period's first probe has the verdict, so that it counts once.
+    probe.set_is_recipient_slow(probe_count_ % kProbesPerPeriod == 0 &&
+                                peer.prompt_period_count == 0 && IsPromptWithOthers(member.id));
     SendMessage(member.id, std::move(probe));
   }
 }
@@ -82,7 +95,7 @@ std::string_view DegradationDetector::JudgePeriod() const {
   };
   if (holds_for_most_peers(
           [](const Peer& peer) { return peer.is_late && peer.is_prompt_with_others; })) {
-    return "its messages to other nodes are slow; check its network and its processor load";
+    return kSlowMessagesCause;
   }
   if (renewal_time_ > kMaxRenewalTime && holds_for_most_peers([this](const Peer& peer) {
         return peer.renewal_time < std::min(renewal_time_, kLeaseDuration) / kSlowStorageFactor;
@@ -93,7 +106,13 @@ std::string_view DegradationDetector::JudgePeriod() const {
 }
 
 void DegradationDetector::EndPeriod() {
-  const std::string_view cause = JudgePeriod();
+  std::string_view cause = JudgePeriod();
+  // A throttled node sends its probes and reads their answers without a pause between the two. An
+  // accusation is about the previous period, which must not count twice.
+  const bool was_counted = std::exchange(has_found_slowness_, !cause.empty());
+  if (cause.empty() && !was_counted && accuser_ids_.size() >= kMinAccuserCount)
+    cause = kSlowMessagesCause;
+  accuser_ids_.clear();
   for (auto& [member, peer] : peers_) {
     peer.prompt_period_count =
         std::exchange(peer.is_late, false) ? 0 : peer.prompt_period_count + 1;

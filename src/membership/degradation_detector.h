@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <set>
 #include <string>
 
 #include "cluster_log/view.h"
@@ -19,7 +20,8 @@ namespace godwit::membership {
 // loss, both nodes' waits for a processor, and their backlogs. See journal/degraded-nodes.md.
 //
 // Time passes in *periods* of four probes. A period counts against this node if most of the probed
-// peers are late although they are prompt with others, or have much faster storage.
+// peers are late although they are prompt with others, or have much faster storage, or if most of
+// its own probers find the same of it.
 class DegradationDetector {
  public:
   struct Handlers {
@@ -58,6 +60,7 @@ class DegradationDetector {
     Duration renewal_time = Duration::max();
   };
 
+  bool IsPromptWithOthers(NodeId excluded_id) const;
   void SendMessage(NodeId recipient, proto::LatencyProbe message);
   void HandleTick();
   // Returns the empty string for a good period.
@@ -70,6 +73,8 @@ class DegradationDetector {
   Handlers handlers_;
   Timer timer_;
   std::map<Member, Peer> peers_;
+  std::set<NodeId> accuser_ids_;     // The probers that have called this node slow in this period.
+  bool has_found_slowness_ = false;  // By its own measurements, in the previous period.
   int probe_count_ = 0;
   // The shortest in this period, and in the previous one.
   Duration renewal_time_ = Duration::max();

@@ -17,7 +17,7 @@ namespace {
 // A working fence agent has usually succeeded by then, so a join does not overlap the failover.
 constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 
-// Staggers the members that declare a death for the master.
+// Staggers the members that replace the master.
 constexpr Duration kDeclarationRankDelay = 100ms;
 constexpr Duration kMaxDeclarationRankDelay = 1s;
 
@@ -59,6 +59,11 @@ void Election::ProposeIfDue() {
   if (node_.is_stopped || node_.is_record_loop_stuck) return;
   std::optional<View> view = node_.IsMember() ? PlanSuccessor() : PlanTakeover();
   if (CanAppend() && (view || MustRepeatState())) tasks_.Spawn(AppendState(std::move(view)));
+}
+
+bool Election::IsLogBlocked() const {
+  return node_.is_log_blocked ||
+         (append_start_time_ && node_.GetTime() >= *append_start_time_ + kLogCallTimeout);
 }
 
 bool Election::CanAppend() const {
@@ -111,14 +116,14 @@ std::optional<View> Election::PlanTakeover() {
 std::optional<View> Election::PlanSuccessor() {
   if (!node_.HasLease()) {
     round_.eviction_wait_start.reset();
-    round_.declaration_wait_start.reset();
+    round_.replacement_wait_start.reset();
     WithdrawOutdatedEviction({});
     return std::nullopt;
   }
   const auto evicted_ids = SelectEvictions();
   if (!evicted_ids) return std::nullopt;
   if (!evicted_ids->empty()) return BuildView(*evicted_ids, {});
-  if (!node_.IsMaster()) return PlanOverdueDeclaration();
+  if (!node_.IsMaster()) return PlanMasterReplacement();
 
   const View& current_view = node_.GetView();
   // It admits no node, because a joiner has accepted only the current version.
@@ -142,18 +147,24 @@ std::optional<View> Election::PlanSuccessor() {
   return view;
 }
 
-std::optional<View> Election::PlanOverdueDeclaration() {
+std::optional<View> Election::PlanMasterReplacement() {
   const View& view = node_.GetView();
-  if (std::ranges::none_of(view.evicted,
-                           [this](Member member) { return fencer_.CanDeclareDead(member); })) {
+  const Member master = *std::ranges::find(view.members, view.recovery_master, &Member::id);
+  const proto::Heartbeat& heartbeat = detector_.GetPeers().at(master).message.heartbeat();
+  const bool is_master_blocked =
+      heartbeat.is_log_blocked() && heartbeat.has_lease() && !node_.is_log_blocked;
+  if (!is_master_blocked && std::ranges::none_of(view.evicted, [this](Member member) {
+        return fencer_.CanDeclareDead(member);
+      })) {
+    round_.replacement_wait_start.reset();
     return std::nullopt;
   }
   const Duration now = node_.running_clock.GetElapsed();
-  if (!round_.declaration_wait_start) round_.declaration_wait_start = now;
+  if (!round_.replacement_wait_start) round_.replacement_wait_start = now;
   const auto rank = std::ranges::find(view.members, node_.self) - view.members.begin();
   const Duration delay =
       kMasterTimeout + std::min(rank * kDeclarationRankDelay, kMaxDeclarationRankDelay);
-  if (now - *round_.declaration_wait_start < delay) return std::nullopt;
+  if (now - *round_.replacement_wait_start < delay) return std::nullopt;
   return BuildView({}, {});
 }
 

@@ -47,6 +47,8 @@ class Election {
   void RequestVersion(cluster_log::ClusterVersion version) { round_.version = version; }
 
   void ProposeIfDue();
+  // Returns true if an append of this node has exceeded kLogCallTimeout.
+  bool IsLogBlocked() const;
 
  private:
   struct ReportWait {
@@ -64,7 +66,7 @@ class Election {
     std::set<NodeId> failed_ids;
     bool is_eviction_master_task = false;  // See EvictionPlan.
     // These are on the running clock.
-    std::optional<Duration> declaration_wait_start;
+    std::optional<Duration> replacement_wait_start;
     std::optional<Duration> eviction_wait_start;
     std::optional<ReportWait> report_wait;
   };
@@ -73,8 +75,9 @@ class Election {
   bool MustRepeatState() const;
   std::optional<cluster_log::View> PlanTakeover();
   std::optional<cluster_log::View> PlanSuccessor();
-  // For a member other than the master, which has not declared a node dead in time.
-  std::optional<cluster_log::View> PlanOverdueDeclaration();
+  // For a member other than the master, which has not declared a node dead in time, or whose append
+  // the storage does not answer.
+  std::optional<cluster_log::View> PlanMasterReplacement();
   bool CanRaiseVersion() const;
   Joiners SelectJoiners() const;
   std::vector<MemberHealth> ListMemberHealth() const;

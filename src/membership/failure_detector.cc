@@ -161,7 +161,8 @@ MemberHealth FailureDetector::GetOwnHealth() const {
     const Duration now = node_.running_clock.GetElapsed();
     const bool is_lossy = peer.late_count >= kMinLossyLateCount && now < peer.late_until;
     if (is_lossy) health.lossy_ids.push_back(member.id);
-    if (is_lossy || IsHeartbeatOverdue(peer) || now < peer.delayed_until)
+    // Only the next heartbeat tells whether a short silence is a pause of its sender.
+    if (is_lossy || silence >= kSilenceTimeout || now < peer.delayed_until)
       health.late_ids.push_back(member.id);
     if (silence >= kSilenceTimeout) health.silent_ids.push_back(member.id);
     if (silence >= kEvictionTimeout) health.evictable_ids.push_back(member.id);

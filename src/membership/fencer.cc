@@ -19,6 +19,8 @@ constexpr Duration kBackupAgentStartDelay = 1250ms;
 // those commands ahead of the next node's fence; see journal/limits-of-failover.md.
 constexpr Duration kAllAgentsStartDelay = 3s;
 constexpr Duration kAgentRetryDelay = 1s;
+// Bounds the time for which a hanging agent delays the next attempt.
+constexpr int kMaxAgentTimeoutFactor = 8;
 // Between the turns of non-members to run an agent.
 constexpr Duration kNonMemberTurnInterval = 6s;
 // A non-member has no lease that would show its view to be current. After a pause, it would fence a
@@ -55,6 +57,7 @@ void Fencer::HandleView() {
 
 void Fencer::HandleTick() {
   const Time now = node_.GetTime();
+  if (targets_.empty() && agent_target_ids_.empty()) agent_timeout_factor_ = 1;
   for (auto& [member, target] : targets_) {
     if (!target.eviction_time || !IsResponsibleFor(member) || deaths_.IsProvenDead(member) ||
         CanDeclareDead(member))
@@ -102,7 +105,7 @@ bool Fencer::CanDeclareDead(Member member) const {
 void Fencer::ReportResults(proto::Heartbeat& heartbeat) const {
   for (const NodeId id : agent_target_ids_) heartbeat.add_agent_target_ids(ToInteger(id));
   if (!agent_target_ids_.empty()) {
-    heartbeat.set_agent_timeout_ms(host_.GetFenceAgentTimeout() / 1ms);
+    heartbeat.set_agent_timeout_ms(GetAgentTimeout() / 1ms);
   }
   for (const auto& [member, target] : targets_) {
     if (target.is_fenced) heartbeat.add_fenced_incarnations(ToInteger(member.incarnation));
@@ -259,7 +262,7 @@ Task<> Fencer::RunAgent(Member member) {
        is_host_off && (!node_.IsMember() || attempt_count < kMemberPowerOnAttemptCount);
        ++attempt_count) {
     co_await SleepUnlessAdmitted(member.id, retry_delay);
-    const Duration timeout = host_.GetFenceAgentTimeout();
+    const Duration timeout = GetAgentTimeout();
     const Time deadline = node_.GetTime() + timeout;
     is_host_off = !co_await PowerOnHost(member);
     retry_delay = node_.GetTime() >= deadline && !node_.IsMember()
@@ -297,7 +300,7 @@ Task<Result<void, std::string>> Fencer::PrepareNonMemberAgent(Member member) {
   co_return {};
 }
 
-Task<bool> Fencer::CanPowerOn(Member member) const {
+Task<bool> Fencer::CanPowerOn(Member member) {
   const auto result = co_await RunAgentAction(AgentAction::kCheckPowerControl, member);
   if (result) co_return true;
   environment_.logger.warn("the fence agent cannot power on the host of node {}: {:?}", member.id,
@@ -305,7 +308,7 @@ Task<bool> Fencer::CanPowerOn(Member member) const {
   co_return false;
 }
 
-Task<bool> Fencer::PowerOnHost(Member member) const {
+Task<bool> Fencer::PowerOnHost(Member member) {
   // The reboot must not hit an admitted successor.
   while (!IsViewRecent()) co_await SleepFor(environment_.scheduler, kTickInterval);
   if (node_.is_stopped || node_.GetView().HasNode(member.id)) co_return true;
@@ -319,14 +322,27 @@ Task<bool> Fencer::PowerOnHost(Member member) const {
   co_return result.has_value();
 }
 
-Task<Result<void, std::string>> Fencer::RunAgentAction(AgentAction action, Member member) const {
+// Those who find a non-member's announcement of an agent wait only for the configured timeout.
+Duration Fencer::GetAgentTimeout() const {
+  return host_.GetFenceAgentTimeout() * (node_.IsMember() ? agent_timeout_factor_ : 1);
+}
+
+Task<Result<void, std::string>> Fencer::RunAgentAction(AgentAction action, Member member) {
+  const Duration timeout = GetAgentTimeout();
+  const Time deadline = node_.GetTime() + timeout;
+  const int timeout_factor = agent_timeout_factor_;
   Result<void, std::string> result;
   WaitQueue completion(environment_.scheduler);
-  host_.RunFenceAgent(action, member, node_.GetView().GetMounts(member), [&](auto agent_result) {
-    result = std::move(agent_result);
-    completion.NotifyAll();
-  });
+  host_.RunFenceAgent(action, member, node_.GetView().GetMounts(member), timeout,
+                      [&](auto agent_result) {
+                        result = std::move(agent_result);
+                        completion.NotifyAll();
+                      });
   co_await completion.Wait();
+  if (!result && action == AgentAction::kFence && node_.GetTime() >= deadline &&
+      timeout_factor == agent_timeout_factor_) {
+    agent_timeout_factor_ = std::min(2 * timeout_factor, kMaxAgentTimeoutFactor);
+  }
   co_return result;
 }
 

@@ -79,12 +79,13 @@ class Fencer {
   void StartAgentIfDue(Member member, Target& target);
   Task<> RunAgent(Member member);
   Task<Result<void, std::string>> PrepareNonMemberAgent(Member member);
-  Task<bool> CanPowerOn(Member member) const;
+  Task<bool> CanPowerOn(Member member);
   // Returns early once this node or `target` is a member.
   Task<> SleepUnlessAdmitted(NodeId target, Duration duration) const;
   // Returns false if a further attempt is needed.
-  Task<bool> PowerOnHost(Member member) const;
-  Task<Result<void, std::string>> RunAgentAction(AgentAction action, Member member) const;
+  Task<bool> PowerOnHost(Member member);
+  Task<Result<void, std::string>> RunAgentAction(AgentAction action, Member member);
+  Duration GetAgentTimeout() const;
   void HandleAgentResult(Member member, Result<void, std::string> result);
   void RecordFence(Member member);
 
@@ -102,6 +103,7 @@ class Fencer {
   Time view_time_;
   bool was_member_ = false;  // In the previous view.
   std::multiset<NodeId> agent_target_ids_;
+  int agent_timeout_factor_ = 1;  // It doubles when a fence times out, until none is needed.
   TaskScope tasks_;
 };
 

@@ -67,10 +67,10 @@ class Host {
   virtual void IdentifyMounts(MountCompletion completion) = 0;
 
   // Runs the fence agent against `target`, concurrently with any others. Calls `completion` once,
-  // on the control loop, after the agent has exited or was killed at its configured timeout.
+  // on the control loop, after the agent has exited or was killed at `timeout`.
   // That timeout also applies while this process is stopped, and its exit kills the agent.
   virtual void RunFenceAgent(AgentAction action, Member target, const MountNames& mounts,
-                             FenceCompletion completion) = 0;
+                             Duration timeout, FenceCompletion completion) = 0;
 
   virtual Duration GetFenceAgentTimeout() const = 0;
 

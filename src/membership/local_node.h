@@ -26,6 +26,7 @@ struct LocalNode {
   Time lease_expiry = Time::min();
   std::string degradation_cause;  // Empty unless it is degraded.
   bool is_ready_to_join = true;
+  bool is_log_blocked = false;  // For an append of its record loop; see kLogCallTimeout.
   bool is_record_loop_overloaded = false;
   bool is_record_loop_stuck = false;
   bool is_stopped = false;  // The process is about to restart or exit.

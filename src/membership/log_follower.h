@@ -28,7 +28,7 @@ class LogFollower {
   // Requires: `node` has a cluster state.
   void Start();
 
-  // Starts a read now, or as soon as the current one ends.
+  // Starts a read now, or as soon as the current one ends or has taken kLogCallTimeout.
   void RequestRead() { poll_timer_.Expire(); }
 
   // Returns whether the latest read that has ended failed.
@@ -39,7 +39,7 @@ class LogFollower {
 
  private:
   Task<> ReadPeriodically();
-  Task<> ReadStates();
+  Task<> ReadStates(std::uint64_t read_id);
 
   Environment environment_;
   const LocalNode& node_;
@@ -48,6 +48,10 @@ class LogFollower {
   Function<void(cluster_log::ClusterState)> handle_state_;
   Function<void(std::string_view)> handle_loss_;
   cluster_log::Cursor cursor_;
+  std::uint64_t last_read_id_ = 0;
+  std::uint64_t applied_read_id_ = 0;  // The result of an earlier read is outdated.
+  int read_count_ = 0;                 // Of those in progress.
+  WaitQueue read_end_{environment_.scheduler};
   bool has_read_failed_ = false;
   Time state_time_ = Time::min();
   PollTimer poll_timer_;

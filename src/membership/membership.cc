@@ -430,13 +430,14 @@ proto::MembershipMessage Membership::BuildHeartbeat() const {
   heartbeat.set_is_overloaded(record_loop_.IsOverloaded());
   heartbeat.set_max_cluster_version(ToInteger(options_.versions.max));
   heartbeat.set_has_lease(node_.HasLease());
+  heartbeat.set_is_log_blocked(election_.IsLogBlocked());
   heartbeat.set_lease_counter(lease_renewer_.GetCounter());
   heartbeat.set_has_pending_moves(move_progress_.idle_generation != node_.GetView().generation);
   heartbeat.set_is_vacant(move_progress_.is_vacant);
   heartbeat.set_disconnection_count(move_progress_.disconnection_count);
   heartbeat.set_degradation_cause(node_.degradation_cause);
   heartbeat.set_sequence_number(heartbeat_sequence_number_);
-  heartbeat.set_silence_ms((node_.GetTime() - broadcast_time_) / 1ms);
+  heartbeat.set_silence_ms((node_.GetTime() - silence_start_time_) / 1ms);
   detector_.AddReport(heartbeat);
   fencer_.ReportResults(heartbeat);
   return message;
@@ -448,6 +449,8 @@ void Membership::BroadcastHeartbeat() {
   next_heartbeat_time_ =
       node_.GetTime() + kTickInterval / 2 + GetHeartbeatInterval(node_.GetView().members.size());
   ++heartbeat_sequence_number_;
+  // After a pause, a tick and a renewal each send one, and either can arrive first.
+  if (node_.GetTime() > broadcast_time_ + kTickInterval) silence_start_time_ = broadcast_time_;
   BroadcastMessage(BuildHeartbeat());
   broadcast_time_ = node_.GetTime();
 }

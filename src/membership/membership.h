@@ -82,8 +82,9 @@ class Membership {
   void RequestRenewal() { lease_renewer_.RequestRenewal(); }
   void ConfirmLease(Callback completion) { lease_renewer_.ConfirmLease(std::move(completion)); }
 
-  // Heartbeats carry these to the peers, for their GetStatus.
+  // Heartbeats carry these to the peers.
   void SetDegradationCause(std::string cause) { node_.degradation_cause = std::move(cause); }
+  void SetLogBlocked(bool is_blocked) { node_.is_log_blocked = is_blocked; }
   void SetMoveProgress(MoveProgress progress) { move_progress_ = progress; }
 
   // An administrator's statement that the evicted node `id` can no longer write. Completes when
@@ -158,7 +159,8 @@ class Membership {
   Timer tick_timer_;
   Timer restart_timer_;
   Time next_heartbeat_time_;
-  Time broadcast_time_{};  // Of the latest heartbeat.
+  Time broadcast_time_{};      // Of the latest heartbeat.
+  Time silence_start_time_{};  // Of the last one before the latest gap between two.
   std::uint64_t heartbeat_sequence_number_ = 0;
   MoveProgress move_progress_;
   // This node's latest announcements, by the generation that precedes each.

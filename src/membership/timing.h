@@ -44,6 +44,10 @@ inline constexpr Duration kOverloadHoldTime = 5s;
 // storage may be slow.
 inline constexpr Duration kMasterTimeout = 2s;
 
+// The storage can lose one call and answer all others. After this time, a read of the log is
+// repeated, and a master that is still appending is replaced.
+inline constexpr Duration kLogCallTimeout = 5s;
+
 // How long a member's counter must not change before a non-member evicts it.
 inline constexpr Duration kTakeoverTimeout = 4s;
 

@@ -88,13 +88,19 @@ Node::Node(ControlLoop control_loop, const RecordLoop& record_loop, const Option
           dispatcher_.ConnectModule<proto::LatencyProbe>(PeerEnvelope::LATENCY, &degradation_),
           {.can_degrade = [this] { return records_.GetBuckets().CanDegradeNode(); },
            .handle_change = std::bind_front(&Node::SetDegradation, this)}),
+      log_storage_(environment_.scheduler, record_loop.storage, membership::kLogCallTimeout,
+                   [this](bool is_blocked) {
+                     control_loop_.environment.scheduler.Post(
+                         [=, this] { membership_.SetLogBlocked(is_blocked); });
+                   }),
       addresses_(
-          environment_, options.addresses, record_loop.storage, lease_, record_loop.address_backend,
+          environment_, options.addresses, log_storage_, lease_, record_loop.address_backend,
           handover_,
           dispatcher_.ConnectModule<proto::AddressesMessage>(PeerEnvelope::ADDRESSES, &addresses_)),
       databases_({.environment = environment_,
                   .storage = record_loop.storage,
                   .unleased_storage = control_storage_,
+                  .append_storage = log_storage_,
                   .lease = lease_,
                   .replica = record_loop.replica,
                   .cluster_directory = options.membership.cluster_directory,

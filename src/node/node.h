@@ -11,6 +11,7 @@
 #include "membership/membership.h"
 #include "membership/node_lease.h"
 #include "node/access_control.h"
+#include "node/monitored_storage.h"
 #include "node/peer_dispatcher.h"
 #include "node/storage_proxy.h"
 #include "records/directories/name_service.h"
@@ -149,6 +150,7 @@ class Node {
   records::RecordManager records_;
   recovery::Recovery recovery_;
   membership::DegradationDetector degradation_;
+  MonitoredStorage log_storage_;  // For the recovery master's entries of the cluster log.
   addresses::AddressService addresses_;
   StorageProxy control_storage_{environment_.scheduler, control_loop_.environment.scheduler,
                                 control_loop_.storage};

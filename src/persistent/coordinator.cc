@@ -90,12 +90,13 @@ Message BuildAbortStep() {
 
 }  // namespace
 
-Coordinator::Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease,
-                         Messenger& messenger, Participant& participant,
-                         std::string cluster_directory, const Options& options,
-                         MemberEvictor evict_member)
+Coordinator::Coordinator(Environment environment, Storage& storage, Storage& append_storage,
+                         membership::NodeLease& lease, Messenger& messenger,
+                         Participant& participant, std::string cluster_directory,
+                         const Options& options, MemberEvictor evict_member)
     : environment_(environment),
       storage_(storage),
+      append_storage_(append_storage),
       lease_(lease),
       messenger_(messenger),
       participant_(participant),
@@ -299,7 +300,7 @@ void Coordinator::CheckStepTimeout() {
 Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
   bool is_outcome_unknown = false;
   for (int attempt = 1;; ++attempt) {
-    auto appended = co_await storage_.Run([&](FileSystem& file_system) {
+    auto appended = co_await append_storage_.Run([&](FileSystem& file_system) {
       const cluster_log::LogIndex index = group.batch.position().index();
       return CheckRollbackReports(file_system, cluster_directory_, index).and_then([&] {
         // Concatenated Protocol Buffers parse as one merged message.

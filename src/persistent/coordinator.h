@@ -22,9 +22,9 @@ class Coordinator {
   // Called by the recovery master, also for itself.
   using MemberEvictor = Function<void(Generation, NodeId)>;
 
-  Coordinator(Environment environment, Storage& storage, membership::NodeLease& lease,
-              Messenger& messenger, Participant& participant, std::string cluster_directory,
-              const Options& options, MemberEvictor evict_member);
+  Coordinator(Environment environment, Storage& storage, Storage& append_storage,
+              membership::NodeLease& lease, Messenger& messenger, Participant& participant,
+              std::string cluster_directory, const Options& options, MemberEvictor evict_member);
 
   void HandleView();
   // These take messages of the current generation.
@@ -67,6 +67,7 @@ class Coordinator {
 
   Environment environment_;
   Storage& storage_;
+  Storage& append_storage_;
   membership::NodeLease& lease_;
   Messenger& messenger_;
   Participant& participant_;

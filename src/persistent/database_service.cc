@@ -16,8 +16,9 @@ DatabaseService::DatabaseService(Dependencies dependencies, const Options& optio
       replica_(environment_, storage_, dependencies.unleased_storage, log_, dependencies.replica,
                options),
       participant_(environment_, storage_, dependencies.lease, messenger_, log_, replica_),
-      coordinator_(environment_, storage_, dependencies.lease, messenger_, participant_,
-                   dependencies.cluster_directory, options, std::move(dependencies.evict_member)),
+      coordinator_(environment_, storage_, dependencies.append_storage, dependencies.lease,
+                   messenger_, participant_, dependencies.cluster_directory, options,
+                   std::move(dependencies.evict_member)),
       submitter_(environment_.scheduler, messenger_) {}
 
 void DatabaseService::HandleView(const cluster_log::View& view) {

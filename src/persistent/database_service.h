@@ -16,6 +16,7 @@ struct Dependencies {
   Environment environment;
   Storage& storage;
   Storage& unleased_storage;  // Unlike `storage`, it writes before the node has a lease.
+  Storage& append_storage;    // For the batches that this node appends as the master.
   membership::NodeLease& lease;
   Replica& replica;
   std::string cluster_directory;

@@ -117,11 +117,12 @@ void LinuxHost::IdentifyMounts(MountCompletion completion) {
 }
 
 void LinuxHost::RunFenceAgent(membership::AgentAction action, Member target,
-                              const membership::MountNames& mounts, FenceCompletion completion) {
-  loop_.Post([this, action, target, mounts, completion = std::move(completion)]() mutable {
+                              const membership::MountNames& mounts, Duration timeout,
+                              FenceCompletion completion) {
+  loop_.Post([this, action, target, mounts, timeout, completion = std::move(completion)]() mutable {
     tasks_.Spawn(action == membership::AgentAction::kCheckPowerControl
-                     ? CheckPowerControl(std::move(completion))
-                     : RunAgentOnNode(action, target.id, mounts, std::move(completion)));
+                     ? CheckPowerControl(timeout, std::move(completion))
+                     : RunAgentOnNode(action, target.id, mounts, timeout, std::move(completion)));
   });
 }
 
@@ -160,10 +161,10 @@ Task<> LinuxHost::WatchExit() {
 
 // The input names no target, because a script may ignore the action. Of the standard agents, those
 // that act on the storage list "on" but not "reboot".
-Task<> LinuxHost::CheckPowerControl(FenceCompletion completion) {
+Task<> LinuxHost::CheckPowerControl(Duration timeout, FenceCompletion completion) {
   ChildCommand command{.arguments = options_.fence_agent,
                        .input = "action=metadata\n",
-                       .timeout = options_.fence_agent_timeout,
+                       .timeout = timeout,
                        .is_killed_at_exit = true};
   const auto output = co_await launcher_.ReadCommandOutput(std::move(command));
   if (!output) co_return completion(Fail(output.error()));
@@ -176,14 +177,14 @@ Task<> LinuxHost::CheckPowerControl(FenceCompletion completion) {
 }
 
 Task<> LinuxHost::RunAgentOnNode(membership::AgentAction action, NodeId target,
-                                 membership::MountNames mounts, FenceCompletion completion) {
+                                 membership::MountNames mounts, Duration timeout,
+                                 FenceCompletion completion) {
   std::map<std::string, std::string> parameters = options_.fence_parameters[target];
   if (action == membership::AgentAction::kReboot) parameters["action"] = "reboot";
   parameters.try_emplace("action", "off");
   parameters.try_emplace("nodename", fmt::format("{}", target));
-  ChildCommand command{.arguments = options_.fence_agent,
-                       .timeout = options_.fence_agent_timeout,
-                       .is_killed_at_exit = true};
+  ChildCommand command{
+      .arguments = options_.fence_agent, .timeout = timeout, .is_killed_at_exit = true};
   for (const auto& [key, value] : parameters) {
     command.input += fmt::format("{}={}\n", key, value);
     if (IsSecretKey(key)) command.secrets.push_back(value);

@@ -73,7 +73,8 @@ class LinuxHost final : public membership::Host {
   // These two require that options.fence_agent is not empty.
   void IdentifyMounts(MountCompletion completion) override;
   void RunFenceAgent(membership::AgentAction action, Member target,
-                     const membership::MountNames& mounts, FenceCompletion completion) override;
+                     const membership::MountNames& mounts, Duration timeout,
+                     FenceCompletion completion) override;
   void StopServing(Callback completion) override;
   [[noreturn]] void RestartProcess() override;
   [[noreturn]] void ExitProcess(const std::string& reason) override;
@@ -81,9 +82,10 @@ class LinuxHost final : public membership::Host {
  private:
   Task<> ReadMountNames(MountCompletion completion);
   Task<> WatchExit();
-  Task<> CheckPowerControl(FenceCompletion completion);
+  Task<> CheckPowerControl(Duration timeout, FenceCompletion completion);
   Task<> RunAgentOnNode(membership::AgentAction action, NodeId target,
-                        membership::MountNames mounts, FenceCompletion completion);
+                        membership::MountNames mounts, Duration timeout,
+                        FenceCompletion completion);
 
   HostOptions options_;
   EventLoop& loop_;

@@ -33,14 +33,6 @@ def test_release_is_in_time_after_both_fencing_members_have_failed(start_cluster
         assert time.monotonic() - failure_time < LOCK_RELEASE_TIMEOUT
 
 
-def test_agent_that_needs_11_s_succeeds(start_cluster, connect):
-    cluster = start_cluster_with_agent(start_cluster, 3, "sleep 11")
-    _, _, request = queue_waiter(cluster, connect, 2)
-    cluster.pause_node(2)
-    with expect_failure():
-        wait_until(request.done, 60, "the release")
-
-
 def test_release_is_in_time_beside_a_silent_cephfs_client(
         start_ceph_cluster, ceph, connect, tmp_path, exit_stack):
     cluster = start_ceph_cluster(3)

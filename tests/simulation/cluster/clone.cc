@@ -29,7 +29,8 @@ void Clone::IdentifyMounts(MountCompletion completion) {
 }
 
 void Clone::RunFenceAgent(membership::AgentAction /*action*/, Member /*target*/,
-                          const membership::MountNames& /*mounts*/, FenceCompletion completion) {
+                          const membership::MountNames& /*mounts*/, Duration /*timeout*/,
+                          FenceCompletion completion) {
   PostCallback(
       std::bind_front(std::move(completion), Fail(std::string("the clone has no network"))));
 }

@@ -26,7 +26,8 @@ class Clone final : membership::Host, DatagramTransport {
   void IdentifyMounts(MountCompletion completion) override;
   Duration GetFenceAgentTimeout() const override { return 2s; }
   void RunFenceAgent(membership::AgentAction action, Member target,
-                     const membership::MountNames& mounts, FenceCompletion completion) override;
+                     const membership::MountNames& mounts, Duration timeout,
+                     FenceCompletion completion) override;
   void StopServing(Callback completion) override { PostCallback(std::move(completion)); }
   void RestartProcess() override { PowerOff(); }
   void ExitProcess(const std::string& /*reason*/) override { PowerOff(); }

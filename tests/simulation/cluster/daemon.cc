@@ -178,7 +178,8 @@ void Daemon::IdentifyMounts(MountCompletion completion) {
 }
 
 void Daemon::RunFenceAgent(membership::AgentAction action, Member target,
-                           const membership::MountNames& mounts, FenceCompletion completion) {
+                           const membership::MountNames& mounts, Duration /*timeout*/,
+                           FenceCompletion completion) {
   Simulation& simulation = cluster_.GetSimulation();
   const Duration run_time = simulation.GetRandom().DrawDuration(10ms, 1500ms);
   const bool is_joiner = history_.admission_time == kNever;

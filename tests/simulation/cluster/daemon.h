@@ -72,7 +72,8 @@ class Daemon final : membership::Host {
   void IdentifyMounts(MountCompletion completion) override;
   Duration GetFenceAgentTimeout() const override { return 2s; }
   void RunFenceAgent(membership::AgentAction action, Member target,
-                     const membership::MountNames& mounts, FenceCompletion completion) override;
+                     const membership::MountNames& mounts, Duration timeout,
+                     FenceCompletion completion) override;
   // The process dies before its clean exit is complete.
   void StopServing(Callback /*completion*/) override { Kill(); }
   void RestartProcess() override { Kill(); }

@@ -43,7 +43,9 @@ class DegradationDetectorTest : public testing::Test {
 
   void Send(NodeId sender, NodeId recipient, const proto::LatencyProbe& message) {
     simulation.Schedule(get_delay(ToInteger(sender), ToInteger(recipient)), [=, this] {
-      nodes[ToInteger(recipient)].detector.HandleMessage(sender, message);
+      Node& node = nodes[ToInteger(recipient)];
+      node.process.GetEventLoop().Post(
+          [=, &node] { node.detector.HandleMessage(sender, message); });
     });
   }
 
@@ -87,6 +89,18 @@ TEST_P(ClusterSizeTest, OnlyTheLossyNodeIsDegraded) {
     RunFor(1s);
   }
   EXPECT_THAT(nodes[1].cause, HasSubstr("messages"));
+}
+
+// As under a processor quota. Its own probes are answered within the time for which it runs.
+TEST_P(ClusterSizeTest, OnlyTheThrottledNodeIsDegraded) {
+  StartNodes(GetParam());
+  for (int count = 0; count < 150; ++count) {
+    nodes[1].process.Pause();
+    simulation.RunFor(130ms);
+    nodes[1].process.Resume();
+    simulation.RunFor(10ms);
+  }
+  EXPECT_THAT(ListDegradedNodes(), ElementsAre(1));
 }
 
 TEST_P(ClusterSizeTest, CommonSlownessAndOneSlowLinkDegradeNobody) {

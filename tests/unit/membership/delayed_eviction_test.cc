@@ -32,8 +32,8 @@ class DelayedEvictionTest : public testing::Test {
         cluster_.RunUntil([&] { return cluster_.GetCount("membership.proposal") > count; }));
   }
 
-  void ExpectNoEvictionAfter(TestCluster::StallId stall) {
-    cluster_.RunFor(10s);
+  void ExpectNoEvictionAfter(TestCluster::StallId stall, Duration stall_duration = 10s) {
+    cluster_.RunFor(stall_duration);
     cluster_.EndStall(stall);
     cluster_.RunFor(10s);
     EXPECT_EQ(cluster_.latest_view, view_);
@@ -50,8 +50,35 @@ TEST_F(DelayedEvictionTest, MasterWithdrawsItsProposalWhenThePartitionHeals) {
   cluster_.CutLinks({2}, {0, 1});
   WaitForProposal();
   cluster_.RestoreLinks();
-  ExpectNoEvictionAfter(stall);
+  ExpectNoEvictionAfter(stall, kLogCallTimeout);
   EXPECT_EQ(cluster_.GetCount("membership.proposal_withdrawn"), 1);
+}
+
+TEST_F(DelayedEvictionTest, MasterWhoseAppendStaysBlockedIsReplaced) {
+  const auto stall = cluster_.StallStorage([](const FileCall& call) {
+    return call.caller.id == NodeId{0} && call.operation == FileOperation::kLink;
+  });
+  cluster_.CutLinks({2}, {0, 1});
+  WaitForProposal();
+  cluster_.RestoreLinks();
+  cluster_.RunFor(10s);
+  EXPECT_EQ(cluster_.latest_view.recovery_master, NodeId{1});
+  EXPECT_EQ(cluster_.latest_view.members, view_.members);
+  view_ = cluster_.latest_view;
+  ExpectNoEvictionAfter(stall);
+}
+
+TEST_F(DelayedEvictionTest, BlockedReadOfTheLogIsRepeated) {
+  bool has_blocked = false;
+  cluster_.StallStorage([&](const FileCall& call) {
+    return call.caller.id == NodeId{2} && call.path.find("/log") != std::string::npos &&
+           !std::exchange(has_blocked, true);
+  });
+  cluster_.RunFor(1s);
+  ASSERT_TRUE(has_blocked);
+  cluster_.GetDaemon(0).membership->RequestNewView(view_.generation);
+  cluster_.RunFor(kLogCallTimeout);
+  EXPECT_GT(cluster_.GetDaemon(2).view.generation, view_.generation);
 }
 
 TEST_F(DelayedEvictionTest, MemberThatMissedAStateDuringItsSuspensionStillVoidsTheProposal) {
@@ -75,7 +102,7 @@ TEST_F(DelayedEvictionTest, MemberThatMissedAStateDuringItsSuspensionStillVoidsT
   ASSERT_TRUE(cluster_.RunUntil([&] { return cluster_.GetDaemon(2).HasLease(); }));
   cluster_.RunFor(100ms);
   cluster_.EndStall(read_stall);
-  ExpectNoEvictionAfter(master_stall);
+  ExpectNoEvictionAfter(master_stall, kLogCallTimeout);
 }
 
 }  // namespace

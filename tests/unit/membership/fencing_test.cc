@@ -66,6 +66,21 @@ TEST(FencingTest, NodeThatHasNotVerifiedItsReplicaPowersOffNoHost) {
   EXPECT_EQ(agent_count, 1);
 }
 
+TEST(FencingTest, AgentThatExceedsItsTimeoutGetsMoreTime) {
+  for (const Duration run_time : {11s, 70s}) {
+    TestCluster cluster(3, kCommand);
+    cluster.StartAllNodes();
+    cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+      Result<void, std::string> result;
+      if (run_time > cluster.agent_timeout) result = Fail(std::string("timed out"));
+      cluster.Schedule(std::min(run_time, cluster.agent_timeout),
+                       std::bind_front(std::move(completion), result));
+    };
+    cluster.PowerOffNode(2);
+    EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 3 * run_time));
+  }
+}
+
 TEST(FencingTest, BlockedCounterFileDelaysAFencedNodeByOneLease) {
   TestCluster cluster(3, kCommand);
   bool is_agent_working = false;

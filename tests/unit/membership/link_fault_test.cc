@@ -1,7 +1,8 @@
 #include <algorithm>
 #include <array>
+#include <functional>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "unit/membership/test_cluster.h"
 
@@ -40,6 +41,71 @@ TEST(LinkFaultTest, PacketLossOnOneNodeEvictsNoOther) {
   }
   EXPECT_GT(eviction_count, 100);
 }
+
+// Runs `start_fault` in a cluster of `member_count`, once beside a join and once beside a short
+// pause of each member, before and after the fault. Only one of `faulty_indexes` may be evicted.
+void SweepDisturbances(int member_count, const NodeIndexes& faulty_indexes,
+                       const std::function<void(TestCluster&)>& start_fault) {
+  for (int disturbed = 0; disturbed <= member_count; ++disturbed) {
+    for (const Duration start : {0ms, 1900ms, 2600ms, 4000ms, 4900ms}) {
+      SCOPED_TRACE(fmt::format("member_count={} faulty={} disturbed={} start_ms={}", member_count,
+                               fmt::join(faulty_indexes, ","), disturbed, start / 1ms));
+      TestCluster cluster(member_count + 1, FencingMethod::kCommand, 1 + disturbed + start / 1ms);
+      for (const int index : MakeRange(0, member_count)) cluster.StartNode(index);
+      ASSERT_TRUE(cluster.WaitForMembers(MakeRange(0, member_count), 5s));
+      cluster.RunFor(1s);
+      std::vector<Member> members = cluster.latest_view.members;
+      cluster.Schedule(2s, [&] { start_fault(cluster); });
+      cluster.Schedule(start, [&] {
+        if (disturbed == member_count) {
+          cluster.StartNode(disturbed);
+          return members.push_back(cluster.GetDaemon(disturbed).process.GetMember());
+        }
+        simulation::Process& process = cluster.GetDaemon(disturbed).process;
+        process.Pause();
+        cluster.Schedule(600ms, [&process] { process.Resume(); });
+      });
+      cluster.RunFor(15s);
+      std::erase_if(members,
+                    [&](Member member) { return cluster.FindDaemon(member).process.IsRunning(); });
+      EXPECT_LE(members.size(), 1);
+      for (const Member member : members)
+        EXPECT_THAT(faulty_indexes, testing::Contains(ToInteger(member.id)));
+    }
+  }
+}
+
+class EvictionSweepTest : public testing::TestWithParam<int> {};
+
+TEST_P(EvictionSweepTest, FailedLinkEvictsAtMostOneOfItsEnds) {
+  for (const int sender : MakeRange(0, GetParam())) {
+    for (const int recipient : MakeRange(0, GetParam())) {
+      if (sender == recipient) continue;
+      SweepDisturbances(GetParam(), {sender, recipient},
+                        [=](TestCluster& cluster) { cluster.CutLinks({sender}, {recipient}); });
+      if (sender > recipient) continue;
+      SweepDisturbances(GetParam(), {sender, recipient},
+                        [=](TestCluster& cluster) { cluster.Partition({sender}, {recipient}); });
+    }
+  }
+}
+
+TEST_P(EvictionSweepTest, LossyNodeGetsNoOtherEvicted) {
+  for (const int lossy : MakeRange(0, GetParam())) {
+    for (const std::string_view direction : {"in", "out", "both"}) {
+      SCOPED_TRACE(direction);
+      SweepDisturbances(GetParam(), {lossy}, [=](TestCluster& cluster) {
+        const auto lossy_id = static_cast<NodeId>(lossy);
+        for (const NodeId id : cluster.nodes[0].options.node_ids) {
+          if (id != lossy_id && direction != "in") LosePackets(cluster, lossy_id, id, 0.45);
+          if (id != lossy_id && direction != "out") LosePackets(cluster, id, lossy_id, 0.45);
+        }
+      });
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(MemberCounts, EvictionSweepTest, testing::Values(3, 4, 5));
 
 TEST(LinkFaultTest, LossyMasterEvictsNoNodeThatHasPausedBefore) {
   for (const int pause_offset : {1, 2}) {

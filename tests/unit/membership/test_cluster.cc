@@ -55,7 +55,7 @@ void TestDaemon::IdentifyMounts(MountCompletion completion) {
 }
 
 void TestDaemon::RunFenceAgent(AgentAction action, Member target, const MountNames& mounts,
-                               FenceCompletion completion) {
+                               Duration timeout, FenceCompletion completion) {
   if (cluster_.nodes[index_].options.fencing_method == FencingMethod::kCephFs) {
     EXPECT_EQ(mounts, GetDefaultMounts(target));
   }
@@ -63,6 +63,7 @@ void TestDaemon::RunFenceAgent(AgentAction action, Member target, const MountNam
       [this, completion = std::move(completion)](const Result<void, std::string>& result) mutable {
         process.GetEventLoop(Loop::kControl).Post(std::bind_front(std::move(completion), result));
       };
+  cluster_.agent_timeout = timeout;
   if (action == AgentAction::kFence) return cluster_.fence_agent(target, std::move(post_result));
   if (!cluster_.power_on_host) return post_result(Fail("unknown action"));
   if (action == AgentAction::kReboot) {
@@ -70,7 +71,7 @@ void TestDaemon::RunFenceAgent(AgentAction action, Member target, const MountNam
     cluster_.PowerOffNode(ToInteger(target.id));
     cluster_.power_on_host(target.id);
     if (cluster_.is_reboot_timing_out) {
-      cluster_.Schedule(GetFenceAgentTimeout(), [post_result = std::move(post_result)]() mutable {
+      cluster_.Schedule(timeout, [post_result = std::move(post_result)]() mutable {
         post_result(Fail("timed out"));
       });
       return;

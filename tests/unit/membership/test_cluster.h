@@ -30,7 +30,7 @@ class TestDaemon final : public Host {
   bool IsLinkUp() const override { return is_link_up; }
   void IdentifyMounts(MountCompletion completion) override;
   Duration GetFenceAgentTimeout() const override { return 10s; }
-  void RunFenceAgent(AgentAction action, Member target, const MountNames& mounts,
+  void RunFenceAgent(AgentAction action, Member target, const MountNames& mounts, Duration timeout,
                      FenceCompletion completion) override;
   void StopServing(Callback completion) override;
   void RestartProcess() override { process.Kill(); }
@@ -100,6 +100,7 @@ class TestCluster : public simulation::Simulation {
   bool has_kill_timer = true;
   bool completes_recoveries = true;
   Function<void(Member target, Host::FenceCompletion)> fence_agent;
+  Duration agent_timeout{};              // Of the latest run.
   Function<void(NodeId)> power_on_host;  // If it is empty, the agent has no power control.
   bool is_reboot_failing = false;
   bool is_reboot_timing_out = false;  // It takes effect all the same.

@@ -10,11 +10,12 @@ DatabaseNode::DatabaseNode(simulation::Simulation& simulation, NodeId id, Replic
       storage(process.GetStorage(), blocks_load),
       lease(process.GetEventLoop()),
       dispatcher(process.GetEnvironment(), process.GetReliableTransport()),
-      service({process.GetEnvironment(), storage, storage, lease, replica, kClusterDirectory,
-               dispatcher.ConnectModule<Message>(proto::PeerEnvelope::PERSISTENT, &service),
-               [this](std::string reason) { refusal_reason = std::move(reason); },
-               [this](Generation, NodeId member) { eviction_requests.push_back(member); }},
-              options),
+      service(
+          {process.GetEnvironment(), storage, storage, storage, lease, replica, kClusterDirectory,
+           dispatcher.ConnectModule<Message>(proto::PeerEnvelope::PERSISTENT, &service),
+           [this](std::string reason) { refusal_reason = std::move(reason); },
+           [this](Generation, NodeId member) { eviction_requests.push_back(member); }},
+          options),
       administration(process.GetEventLoop(), service) {}
 
 void DatabaseNode::HandleView(const cluster_log::View& view) {

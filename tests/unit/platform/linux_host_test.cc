@@ -29,12 +29,11 @@ struct TestHost {
 // Returns the error of fencing node 3, or "success".
 std::string RunAgent(std::vector<std::string> agent, Duration timeout = 60s,
                      membership::AgentAction action = membership::AgentAction::kFence) {
-  TestHost test({.fence_agent = std::move(agent),
-                 .fence_agent_timeout = timeout,
-                 .fence_parameters = {{NodeId{3}, {{"plug", "a b; $c"}}}}});
+  TestHost test(
+      {.fence_agent = std::move(agent), .fence_parameters = {{NodeId{3}, {{"plug", "a b; $c"}}}}});
   std::string outcome;
   test.host.RunFenceAgent(
-      action, {NodeId{3}, Incarnation{1}}, {"first"},
+      action, {NodeId{3}, Incarnation{1}}, {"first"}, timeout,
       [&](Result<void, std::string> result) { outcome = result ? "success" : result.error(); });
   EXPECT_EQ(outcome, "");
   EXPECT_TRUE(RunUntil(test.loop, [&] { return !outcome.empty(); }));

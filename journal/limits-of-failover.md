@@ -63,3 +63,22 @@ would discard that host's unrelated writes. So this is the assumption that the s
 A FUSE server has T threads, a blocked call keeps one, and neither T nor whether a call will block is visible to the caller. A node that permits K calls at once stalls other files when K are blocked. With K >= T, T blocked
 files also stall its lease, which costs its clients' locks instead of time. So every K has a number of blocked files that delays the others, and K = 5 leaves libfuse's default of 10 a margin for a second node and for calls by path.
 A second mount for the cluster directory removes the limit, because the lease then has its own threads.
+
+## A directory's deletion or change of permissions beside a silent node
+
+A node answers from its cached paths without a message, for as long as it has a lease. Let it be cut off from its peers but not from its clients, with a directory in such a path. If another node
+deleted that directory, or closed it to a user, and acknowledged that at once, the silent node would afterwards still admit the user to the files below. The others cannot tell this from a node that has crashed,
+so the change waits until that lease has ended. It needs no fence, because no write depends on it. The alternative is a message per directory of every path. If the silent node also managed the parent, only it knew which
+of the parent's entries it had cached, and [its bound](silent-node-at-peak.md#bounds-of-claims-and-holds) names the parent alone.
+
+## Waits that remain
+
+| Wait | Why it stays |
+|---|---|
+| A silent node delays what conflicts with its clients' use of the last 10 s, also if they have released it | It may grant that again without a message. Nobody can tell whether it has |
+| A request waits for two failed nodes in turn, for 18 s with a slow agent | P3 counts from each node's own failure, and P4 permits the wait. Where the second node may hold the lock or be removing the name, P1 needs its fence. [The other cases](bugs/requests-wait-for-second-fence.md) are open |
+| A full CephFS pool stops releases | P1 needs an entry of the log, and CephFS reserves no space for one. Only a pool of its own, on devices that the data cannot fill, avoids it |
+| Answers took 22 s on CephFS, from concurrent renames until the next fence | Seen once and not traced. It resembles the metadata server's deadlock, which is a failure of the storage |
+| One node in six can be degraded, and none of two | A degraded node's work moves to the others, so without a limit an overload would drain one node after another. Of two nodes, neither can tell whose messages are slow |
+| A node whose renewals are fast, but whose other storage calls are slow, is not degraded | Those calls' times depend on its clients' files and load, which would move with them. Clients without a public address cannot be moved |
+| A hypervisor that hides from the processor's flags leaves `confirm_lease` off | Its guest is meant to equal a physical machine, so only the administrator can set that option. With it, an answer can still be paused after its last check, which is a delay that the network could cause too |

@@ -6,6 +6,12 @@
 
 **Cause.** A close waits for its handle's rename, which waits for the break that the other client's close would end.
 
-**Open.** Not attempted.
+Two deletions did the same.
 
-**Expected failure.** `test_close_behind_a_waiting_rename_ends_its_lease`.
+**Fix.** A close that has waited for 1 s, and only for renames, links or deletions, ends its handle's share in the lease. Its client has given that cache up by the close.
+
+**Rejected.** Ending it at once: an open that waits for the break would then get a sharing violation from a handle that is about to close. Ending it beside a write: the lease decides whether that write is outdated.
+
+**Cost.** Such an open can get that error if the rename takes over 1 s.
+
+**Test.** `test_close_behind_a_waiting_request_ends_its_lease`.

@@ -7,8 +7,11 @@ answer.
 
 **Cause.** Only a lock that may wait has a timer. An open with an instance ID asks every node for earlier handles.
 
-**Open.** `godwit lock --nonblock` is fixed. Skipping a node whose lease has ended is unsafe while it has a handle of that
-instance with a backup.
+**Fix.** Such a lock is withdrawn, and gets the retryable error, within 0.5 s once the fence is 11 s later than the end of that node's lease. Both clients repeat it only once. Until then it waits,
+so that a failover within P3's 15 s gives it an exact answer. The open stops waiting for a node whose lease has ended, unless a member has a backup of one of that node's handles with this instance ID:
+only a backup can continue such a handle.
 
-**Expected failures.** `test_nonblocking_lock_is_answered_during_a_failed_fence`,
-`test_application_instance_does_not_wait_for_a_failed_fence`.
+**Cost.** The open still waits 3.5 s for any silent node,
+because only that node knows the instance IDs of its handles without a backup.
+
+**Tests.** `test_requests_that_may_not_wait_are_answered`, `test_application_instance_ends_the_backup_of_an_unfenced_node` and `tests/storage/test_unrelated_requests.py`.

@@ -125,7 +125,8 @@ class Call:
     def has_lock_timed_out(self) -> bool:
         """Returns True for a lock request that was repeated after its timeout. One such repetition
         suffices for a planned move, but not for a silent node."""
-        return self.retry_count > 0 and self.request.lock.timeout_ms == 1
+        return (self.retry_count > 0 and self.request.HasField("lock")
+                and self.request.lock.timeout_ms <= 1)
 
     def make_undo_request(self) -> "messages.Request | None":
         """Returns the request that releases what this call acquired, if anything."""

@@ -190,7 +190,8 @@ void Session::HandleResponse(proto::Response& response) {
     const Duration elapsed_time = now - call->start_time_;
     if (call->is_cancelled_) return call->FinishWithError({Status::kCancelled});
     // One repetition after the timeout suffices for a planned move, but not for a silent node.
-    if (call->first_retry_time_ && call->request_.lock().timeout_ms() == kMinLockTimeoutMs) {
+    if (call->first_retry_time_ && call->request_.has_lock() &&
+        call->request_.lock().timeout_ms() <= kMinLockTimeoutMs) {
       return call->FinishWithError(
           {Status::kRetry, "the lock's timeout expired while a failed node may hold the range"});
     }

@@ -64,7 +64,7 @@ class FileOperations {
       Task<Value> call = withdrawer_.RunWithdrawable((files_.*method)(*entry->handle, arguments...),
                                                      entry->tree_id, handle_id);
       if constexpr (kIsChange<Value>) {
-        change.emplace(session_.handle_changes);
+        change.emplace(session_.handle_changes, ToInteger(entry->tree_id));
         if (entry->durable && IsMethod(method, &files::FileService::Flush))
           return RunDurableFlush(entry->durable, std::move(call));
         if (entry->durable) return RunDurableChange(entry->durable, std::move(call));
@@ -104,7 +104,7 @@ class FileOperations {
     const auto tree = co_await trees_.Find(tree_id);
     if (!tree) co_return MakeFailure<Value>(tree.error());
     std::optional<OperationTracker::Scope> change;
-    if constexpr (kIsChange<Value>) change.emplace(session_.path_changes);
+    if constexpr (kIsChange<Value>) change.emplace(session_.path_changes, ToInteger(tree_id));
     ShareStatistics::Operation operation = trees_.StartOperation(tree_id);
     Value result =
         co_await withdrawer_.RunWithdrawable((files_.*method)(**tree, arguments...), tree_id);

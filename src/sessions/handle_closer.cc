@@ -47,6 +47,13 @@ bool DeletesAtClose(const files::FileService& files, const files::Handle& handle
   return info.is_delete_on_close || info.is_delete_pending;
 }
 
+// Programs also use a share mode, or the existence of a file, as a lock.
+bool MayServeAsLock(const files::FileService& files, const files::Handle& handle) {
+  Exclusions exclusions;
+  exclusions.AddHandle(handle);
+  return exclusions.locking_count + exclusions.denying_count > 0 || DeletesAtClose(files, handle);
+}
+
 // The handle's close waits for this task, and repeats the deletion whatever its outcome.
 Task<> StartDeletionOnClose(files::FileService& files, ClosingHandle closing) {
   if (!closing.deletion) co_return;
@@ -137,9 +144,9 @@ Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
   ShareStatistics::Operation operation = trees_.StartOperation(tree_id);
   const auto exclusions = TrackExclusions({&handle_id, 1});
   files::Handle& handle = handles_.Remove(handle_id);
-  const OperationTracker::Scope close(closes_);
+  const OperationTracker::Scope close(closes_, ToInteger(tree_id));
   std::optional<OperationTracker::Scope> deletion;
-  if (DeletesAtClose(files_, handle)) deletion.emplace(session_.handle_changes);
+  if (DeletesAtClose(files_, handle)) deletion.emplace(session_.handle_changes, ToInteger(tree_id));
   const std::shared_ptr<TrackedDeletion> tracked_deletion = TrackDeletion(files_, handle);
   Interruption interruption = withdrawer_.MakeCloseInterruption(
       [this] { return withdrawer_.GetWithdrawals() != Withdrawals::kNone; });
@@ -209,8 +216,9 @@ Status HandleCloser::GetForcedCloseStatus() const {
 }
 
 Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
-                                                DurableHandles durable_handles) {
-  std::optional<OperationTracker::Scope> close(std::in_place, closes_);
+                                                DurableHandles durable_handles,
+                                                OperationTracker::Group tree) {
+  std::optional<OperationTracker::Scope> close(std::in_place, closes_, tree);
   const bool has_locks = handles_.GetLockCount() > 0;
   std::vector<DurableHandlePointer> kept_handles;
   std::vector<ClosingHandle> handles;
@@ -248,14 +256,14 @@ Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids
   // released first, a change in progress could land after the next holder has read the journal.
   // An open can wait for an abandoned handle, so AbandonHandle follows the wait for
   // session_.path_changes.
-  co_await session_.path_changes.WaitForEarlierOperations();
+  co_await session_.path_changes.WaitForEarlierOperations(tree);
   for (const ClosingHandle& closing : handles) {
     if (quota.Consume()) co_await quota.Yield();
     if (mode == CloseMode::kUnconfirmed) files_.AbandonHandle(*closing.handle);
   }
   // Otherwise closing one of these handles could grant a lock to another of them.
   co_await locks_.CancelOrphanedWaiters();
-  co_await session_.handle_changes.WaitForEarlierOperations();
+  co_await session_.handle_changes.WaitForEarlierOperations(tree);
   std::vector<Task<Status>> syncs;
   for (const DurableHandlePointer& handle : kept_handles) {
     if (quota.Consume()) co_await quota.Yield();
@@ -295,7 +303,7 @@ Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids
       std::ranges::find_if(statuses, [](Status each) { return each != Status::kSuccess; });
   const Status status = failure == statuses.end() ? Status::kSuccess : *failure;
   close.reset();
-  co_await closes_.WaitForEarlierOperations();
+  co_await closes_.WaitForEarlierOperations(tree);
   co_await lease_.WaitUntilValid();
   co_return status;
 }
@@ -357,8 +365,13 @@ Task<Status> HandleCloser::CloseTree(TreeId tree_id) {
   if (handle_ids.empty()) co_return Status::kSuccess;
   const auto exclusions = TrackExclusions(handle_ids);
   co_await WaitForMultiStepRequests();
-  co_return co_await CloseOrphanedHandles(std::move(handle_ids), CloseMode::kDurable,
-                                          DurableHandles::kClose);
+  const bool may_protect_other_trees = std::ranges::any_of(handle_ids, [this](HandleId id) {
+    const files::Handle* const handle = handles_.Find(id);
+    return handle != nullptr && MayServeAsLock(files_, *handle);
+  });
+  co_return co_await CloseOrphanedHandles(
+      std::move(handle_ids), CloseMode::kDurable, DurableHandles::kClose,
+      may_protect_other_trees ? OperationTracker::Group() : ToInteger(tree_id));
 }
 
 // Without a connection, nobody has asked for this order.

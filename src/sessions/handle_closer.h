@@ -63,9 +63,10 @@ class HandleCloser {
   // For a tree that is no longer connected. Returns the first error.
   Task<Status> CloseTree(TreeId tree_id);
   // Closes handles whose trees are no longer connected, and waits until concurrent operations have
-  // released theirs.
+  // released theirs. With `tree`, it waits for no request on another tree.
   Task<Status> CloseOrphanedHandles(std::vector<HandleId> handle_ids, CloseMode mode,
-                                    DurableHandles durable_handles);
+                                    DurableHandles durable_handles,
+                                    OperationTracker::Group tree = {});
   // Ends the session.
   Task<Status> ReleaseAll(CloseMode mode, DurableHandles durable_handles);
 

@@ -63,7 +63,7 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
       !session_.charge.CheckAvailable(Resource::kHandles, 1)) {
     co_return Fail(Status::kInsufficientResources);
   }
-  const OperationTracker::Scope change(session_.path_changes);
+  const OperationTracker::Scope change(session_.path_changes, ToInteger(tree_id));
   options.session = session_.id;
   const auto make_event = [&](std::string_view type) {
     return auditor_.MakeEvent(type, tree_id, **tree, path);

@@ -28,6 +28,7 @@ class OwnerPoll {
       return false;
     };
     int max_poll_count = std::numeric_limits<int>::max();
+    bool needs_lease = false;  // See MemberPoll::AskMembers.
   };
 
   explicit OwnerPoll(Poll& poll) : poll_(poll) {}
@@ -38,9 +39,12 @@ class OwnerPoll {
     for (int poll_count = 0; poll_count < options.max_poll_count; ++poll_count) {
       std::map<Member, std::uint64_t> earlier_counts = departure_counts_;
       const std::vector<Member> members = poll_.GetView().members;
-      const std::size_t live_count = poll_.GetLiveMembers().size();
-      auto outcome =
-          co_await poll_.AskMembers([&request](NodeId) { return request; }, options.timeout);
+      const std::size_t live_count =
+          options.needs_lease && poll_.GetView().have_evicted_leases_ended
+              ? members.size()
+              : poll_.GetLiveMembers().size();
+      auto outcome = co_await poll_.AskMembers([&request](NodeId) { return request; },
+                                               options.timeout, options.needs_lease);
       // A node can hand its sessions over and exit before it answers, or leave orphans.
       bool may_have_missed = outcome.responses.size() < live_count;
       bool is_final = !outcome.silent_members.empty();

@@ -39,7 +39,7 @@ struct SessionState {
   WaitQueue change{environment.scheduler};
   WaitQueue tree_lookup_end{environment.scheduler};  // See HandleTable::HasTreeLookup.
 
-  // The end of a tree or of the session waits for these.
+  // The end of a tree or of the session waits for these. The groups are the IDs of trees.
   OperationTracker multi_step_requests{environment.scheduler};  // Before it closes any handle.
   OperationTracker path_changes{environment.scheduler};         // Also every open.
   OperationTracker handle_changes{environment.scheduler};

@@ -1,12 +1,18 @@
 """What clients can do while a silent node cannot be fenced."""
 
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import godwit
 import pytest
 
 from administration.helpers import make_set_arguments
 from local_cluster import wait_until
 from name_helpers import get_status
+from smb.conftest import connect_smb, connect_socket  # noqa: F401
+from smb.raw_client import Status
+from smb.test_application_instances import InstanceClient
 
 
 @pytest.fixture
@@ -66,3 +72,43 @@ def test_nonblocking_lock_command_fails_instead_of_awaiting_the_fence(cluster, c
     result = cluster.run_cli("--node", 0, "lock", "--nonblock", "data/nightly.lock", "--", "true",
                              check=False, timeout=30)
     assert result.returncode in (4, 7)
+
+
+def test_requests_that_may_not_wait_are_answered(
+        cluster, connect, connect_smb, exit_stack):  # noqa: F811
+    def open_files(node_id):
+        session = connect(cluster, node_id)
+        return [session.open("data", f"file{index}", "rw", "rw", "open_if") for index in range(12)]
+
+    handles = open_files(0)
+    for handle in open_files(2):
+        handle.lock(0, 1)
+    client = connect_smb(cluster, 0, InstanceClient)
+    client.close_file(client.open_file("disk"))
+    cluster.pause_node(2)
+    exit_stack.callback(cluster.resume_node, 2)
+    wait_until(lambda: cluster.get_node_status(2)["state"] == "fencing")
+    requests = [handle.lock_async(0, 1, timeout=0) for handle in handles]
+    for request in requests:
+        with pytest.raises(godwit.LockNotGranted):  # Its master can know the lock.
+            request.result(30)
+    assert client.open_instance("disk", os.urandom(16)).status == Status.SUCCESS
+
+
+def test_application_instance_ends_the_backup_of_an_unfenced_node(
+        cluster, connect_smb, exit_stack):  # noqa: F811
+    """The old handle shares its file, so only its backup makes the new instance wait."""
+    old_client, client = (connect_smb(cluster, each, InstanceClient) for each in (2, 0))
+    instance_id = os.urandom(16)
+    handle = old_client.open_instance("disk", instance_id, access=1, share_mode=7)
+    assert old_client.control_file(handle.file_id, 0x1401D4, bytes(8))[0] == Status.SUCCESS
+    cluster.pause_node(2)
+    exit_stack.callback(cluster.resume_node, 2)
+    wait_until(lambda: cluster.get_node_status(2)["state"] == "fencing")
+    with ThreadPoolExecutor(1) as executor:
+        request = executor.submit(client.open_instance, "disk", instance_id, access=1, share_mode=7)
+        time.sleep(3)  # Its lease ends meanwhile.
+        is_early = request.done()
+        cluster.run_cli("--node", 0, "node", "confirm-dead", 2)
+        assert request.result(20).status == Status.SUCCESS
+    assert not is_early

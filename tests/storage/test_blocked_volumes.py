@@ -7,9 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from administration.helpers import open_file
 from local_cluster import wait_until
-from smb.raw_client import (Command, RawClient, Status, encode_close, encode_create, encode_read,
-                            encode_text)
+from smb.leasing_client import LeasingClient
+from smb.raw_client import (EMPTY_BODY, Command, RawClient, Status, encode_close, encode_create,
+                            encode_read, encode_text, encode_write)
 from smb.samba_programs import get_credentials, get_smb_address
 
 REQUEST_COUNT = 1100  # Above a node's storage threads.
@@ -39,8 +41,8 @@ def executor():
 
 @pytest.fixture
 def connect_smb(exit_stack):
-    def connect(cluster, share):
-        client = RawClient(get_smb_address(cluster, 0))
+    def connect(cluster, share, client_class=RawClient):
+        client = client_class(get_smb_address(cluster, 0))
         exit_stack.callback(client.close)
         assert client.log_on(*get_credentials(cluster)) == Status.SUCCESS
         assert client.connect_tree(share) == Status.SUCCESS
@@ -163,3 +165,49 @@ def test_outage_that_fails_calls_costs_no_lock(start_slow_cluster, connect):
         time.sleep(2)
     file.unlock(0, 1)
     wait_until(lambda: len(cluster.get_active_node_ids()) == 3)
+
+
+@pytest.mark.parametrize("has_lock", [False, True])
+def test_tree_disconnect_waits_for_another_share_only_with_a_lock(
+        network_share, connect_smb, has_lock):
+    cluster, storage = network_share
+    client, other = (connect_smb(cluster, "data", LeasingClient) for _ in range(2))
+    file_id, tree_id = client.open_file("file"), client.tree_id
+    if has_lock:
+        assert client.lock_range(file_id) == Status.SUCCESS
+    assert client.connect_tree("cad") == Status.SUCCESS
+    blocked_id = client.open_file("blocked")
+    with storage.add_rule("write", path="cad/blocked", block=True) as rule:
+        client.send_request(Command.WRITE, encode_write(blocked_id, 0, b"x"))
+        rule.wait_until_blocked()
+        client.tree_id = tree_id
+        client.send_request(Command.TREE_DISCONNECT, EMPTY_BODY)
+        if has_lock:
+            time.sleep(1)
+            assert other.write_data(other.open_file("file"), 0, b"x") == Status.FILE_LOCK_CONFLICT
+        else:
+            assert client.receive_final_response().status == Status.SUCCESS
+    for _ in range(1 + has_lock):
+        assert client.receive_final_response().status == Status.SUCCESS
+
+
+def test_ended_session_keeps_its_lock_until_its_write_has_landed(network_share, connect, executor):
+    cluster, storage = network_share
+    cluster.run_cli("user", "add", "alice", input="password")
+    for share in ("data", "cad"):
+        cluster.run_cli("share", "access", share, "alice", "write")
+    cluster.run_cli("acl", "set", "cad", "allow:alice:full")
+    waiter = open_file(connect(cluster), "database")
+    session = connect(cluster, user="alice", password="password")
+    open_file(session, "database").lock(0, 1)
+    request = waiter.lock_async(0, 1)
+    assert request.wait_until_queued(TIMEOUT)
+    journal = session.open("cad", "journal", "w", "", "create")
+    with storage.add_rule("write", path="cad/journal", block=True) as rule:
+        executor.submit(journal.write, 0, b"entry")
+        rule.wait_until_blocked()
+        executor.submit(cluster.run_cli, "user", "disable", "alice")
+        time.sleep(2)
+        assert not request.done()
+    request.result(TIMEOUT)
+    assert (storage.backing_directory / "cad/journal").read_bytes() == b"entry"

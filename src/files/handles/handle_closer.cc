@@ -24,10 +24,27 @@ namespace {
 
 using locking::Access;
 
+// An open that waits for the end of a lease fails if its handle outlasts that, so an ordinary
+// rename must end within this time.
+constexpr Duration kMaxLeaseEndDelay = 1s;
+
 }  // namespace
+
+// A close is its client's answer to a break. If it waits for a rename or deletion, that one can be
+// waiting for the break of a client that does the same. Other calls can rely on the lease.
+void HandleCloser::ScheduleLeaseEnd(const Handle& handle, Timer& timer) {
+  if (handle.claim->lease == nullptr) return;
+  timer.Start(kMaxLeaseEndDelay, [this, &handle, &timer] {
+    if (handle.call_count > handles_.CountNamingCalls(handle))
+      return ScheduleLeaseEnd(handle, timer);
+    locks_.GetLeases().RemoveHandle(*handle.claim);
+  });
+}
 
 // Returns kWithdrawn if an earlier request has been withdrawn meanwhile.
 Task<Status> HandleCloser::WaitForCalls(const Handle& handle, Interruption* withdrawal) {
+  Timer lease_end(environment_.scheduler);
+  ScheduleLeaseEnd(handle, lease_end);
   while (handle.call_count > 0) co_await handles_.WaitForProgress();
   co_return HasWithdrawnPredecessor(withdrawal) ? Status::kWithdrawn : Status::kSuccess;
 }

@@ -57,6 +57,7 @@ class HandleCloser {
   Task<Result<FileInfo>> QueryDuringSync(Handle& handle, Task<Result<FileInfo>> query);
 
  private:
+  void ScheduleLeaseEnd(const Handle& handle, Timer& timer);
   Task<Status> WaitForCalls(const Handle& handle, Interruption* withdrawal);
   Task<Status> WaitForAbsentOpeners(Handle& handle, Interruption* withdrawal);
   Task<Result<FileMetadata>> ReadMetadata(Handle& handle);

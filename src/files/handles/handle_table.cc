@@ -22,9 +22,11 @@ HandleTable::Call::Call(HandleTable& table, Handle& handle, Kind kind)
     : table_(table), handle_(handle), kind_(kind) {
   ++handle_.call_count;
   if (kind_ == Kind::kIo) ++handle_.io_count;
+  if (kind_ == Kind::kNaming) table_.naming_handles_.insert(&handle_);
 }
 
 HandleTable::Call::~Call() {
+  if (kind_ == Kind::kNaming) table_.naming_handles_.extract(&handle_);
   const bool is_last_call = --handle_.call_count == 0;
   const bool is_last_io = kind_ == Kind::kIo && --handle_.io_count == 0;
   if ((is_last_call && handle_.is_closing) || (is_last_io && handle_.is_unlocking)) {

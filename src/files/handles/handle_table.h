@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -37,7 +38,8 @@ class HandleTable {
   // Keeps a handle from being closed and, for I/O, its ranges from being unlocked.
   class Call {
    public:
-    enum class Kind : std::uint8_t { kIo, kOther };
+    // kNaming is a rename, link or deletion, which can wait for the lease breaks of other clients.
+    enum class Kind : std::uint8_t { kIo, kNaming, kOther };
 
     Call(HandleTable& table, Handle& handle, Kind kind = Kind::kOther);
     Call(const Call&) = delete;
@@ -78,6 +80,9 @@ class HandleTable {
   WaitQueue::Awaiter WaitForProgress() { return progress_.Wait(); }
   // Returns false if the unlock may have been withdrawn, and the caller must be withdrawn too.
   Task<bool> WaitForUnlock(const Handle& handle);
+  std::size_t CountNamingCalls(const Handle& handle) const {
+    return naming_handles_.count(&handle);
+  }
   void NotifyProgress() { progress_.NotifyAll(); }
 
  private:
@@ -88,6 +93,7 @@ class HandleTable {
   records::LockService& locks_;
   std::map<HandleGroup::Key, std::unique_ptr<HandleGroup>> groups_;
   std::size_t handle_count_ = 0;
+  std::multiset<const Handle*> naming_handles_;  // Once for each call of Kind::kNaming.
   WaitQueue progress_;
 };
 

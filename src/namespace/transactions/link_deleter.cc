@@ -244,7 +244,7 @@ Task<Status> LinkDeleter::PrepareRecycling(Handle& handle, const Tree& caller,
 Task<Status> LinkDeleter::PrepareDeleteOnClose(Handle& handle) {
   if (handle.is_directory || !DescribeRecycleTarget(handle, *handle.tree))
     co_return Status::kSuccess;
-  const HandleTable::Call call(services_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle, HandleTable::Call::Kind::kNaming);
   const auto location = co_await services_.locator.ReadLink(handle, /*uses_cache=*/true);
   if (!location) co_return location.error();
   co_return co_await PrepareRecycling(handle, *handle.tree, *location);
@@ -254,7 +254,7 @@ Task<Status> LinkDeleter::DeleteLink(Handle& handle, DeletionAcknowledgement ack
                                      const Tree* caller) {
   if (!CanRemoveName(handle) || IsShareRoot(services_.locks, handle))
     co_return Status::kAccessDenied;
-  const HandleTable::Call call(services_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle, HandleTable::Call::Kind::kNaming);
   const Result<Location> location = co_await ReadDeletedLink(handle);
   // A file that was removed directly can still have a descriptor.
   const Result<FileInfo> info = location
@@ -331,7 +331,7 @@ Task<Status> LinkDeleter::SetDeletePending(Handle& handle, bool is_delete_pendin
     co_return co_await services_.stream_closer.SetStreamDeletePending(handle,
                                                                       /*is_delete_pending=*/false);
   if (!CanRemoveName(handle)) co_return Status::kAccessDenied;
-  const HandleTable::Call call(services_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle, HandleTable::Call::Kind::kNaming);
   const bool had_set_delete_pending = handle.has_set_delete_pending;
   handle.has_set_delete_pending = false;
   // A withdrawable update would wait for the fence of a silent node that has the file open.
@@ -350,7 +350,7 @@ Task<Status> LinkDeleter::UpdateDeletion(Handle& handle, locking::LinkUpdate upd
 // The close repeats the deletion, whatever its outcome here.
 Task<> LinkDeleter::RequestEarlyDeletion(Handle& handle, OperationTracker& deletions) {
   const OperationTracker::Scope deletion(deletions);
-  const HandleTable::Call call(services_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle, HandleTable::Call::Kind::kNaming);
   // A rename replaces a stream's claim.
   while (handle.stream && handle.is_unlocking) co_await services_.handles.WaitForProgress();
   const locking::LinkState* link = services_.locks.FindLinkState(GetDataClaim(handle));

@@ -544,7 +544,7 @@ Task<Status> LinkRenamer::AddName(Handle& handle, Request request) {
     co_return Status::kAccessDenied;
   }
 
-  const HandleTable::Call call(services_.handles, handle);
+  const HandleTable::Call call(services_.handles, handle, HandleTable::Call::Kind::kNaming);
   // The daemon creates the link, and could enlarge its directory into the reserve for root.
   if (request.is_hard_link && HasRootReserve(handle.tree->root->mount.info)) {
     const auto usage = co_await services_.attributes.GetSpaceUsage(*handle.tree);

@@ -14,6 +14,10 @@ using locking::EntryId;
 constexpr std::size_t kPortionSize = 512;
 // Longer than a recall or a registration takes, so only a wait for an absent node is withdrawn.
 constexpr Duration kWithdrawalInterval = 100ms;
+// From the end of an evicted node's lease until about P3's 15 s. Few programs repeat a lock that
+// may not wait, so it outlasts a failover, but not a fence that fails.
+constexpr Duration kMaxFenceDelay = 11s;
+constexpr Duration kFenceScanInterval = 250ms;
 
 wire::Operation MakeRelease(const locking::RangeEntry& entry) {
   wire::Operation operation;
@@ -315,6 +319,16 @@ void RangeRequests::ScheduleWithdrawal(Request& request) {
   });
 }
 
+// The second scan that finds a request withdraws it, so a short wait for a recall is not affected.
+void RangeRequests::WithdrawNonblockingLocks() {
+  fence_timer_.Start(kFenceScanInterval, [this] { WithdrawNonblockingLocks(); });
+  for (const EntryId id : GetSortedIds()) {
+    Request* const request = FindRequest(id);
+    if (request == nullptr || request->wait != nullptr || request->ranges.IsReservation()) continue;
+    if (std::exchange(request->awaits_failed_fence, true)) InterruptRequest(*request);
+  }
+}
+
 // If the waiter was granted first, its resolution is on its way.
 void RangeRequests::SubmitCancel(const Request& request) {
   wire::Operation operation;
@@ -341,6 +355,7 @@ void RangeRequests::CompleteUndecided(EntryId id) {
   }
   if (request->interruption != nullptr && request->interruption->IsRequested())
     return Complete(*request, Fail(Status::kWithdrawn));
+  if (request->awaits_failed_fence) return Complete(*request, Fail(Status::kRetry));
   // The interruption has ended, so later requests of the handle may already wait for this one.
   request->is_queued = false;
   Submit(*request);
@@ -375,6 +390,11 @@ std::vector<WaiterClaim> RangeRequests::ListWaiters() const {
 }
 
 void RangeRequests::HandleChange() {
+  if (!buckets_.IsFenceLate()) {
+    fence_timer_.Cancel();
+  } else if (!fence_timer_.IsPending()) {
+    fence_timer_.Start(kMaxFenceDelay, [this] { WithdrawNonblockingLocks(); });
+  }
   hand_offs_.HandleChange();
   boost::unordered::erase_if(unversioned_locks_, [this](const auto& entry) {
     return buckets_.HasJustMoved(entry.second.key);

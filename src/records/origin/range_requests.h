@@ -103,6 +103,7 @@ class RangeRequests {
     std::optional<Status> cancel_status;  // The outcome if the cancel takes effect.
     std::optional<Result<Grant>> result;
     bool is_refused = false;  // The refusal is being verified.
+    bool awaits_failed_fence = false;
     Interruption* interruption = nullptr;
     std::optional<InterruptionMonitor> monitor;
   };
@@ -129,6 +130,7 @@ class RangeRequests {
   void StartCancel(Request& request, Status status);
   void InterruptRequest(Request& request);
   void ScheduleWithdrawal(Request& request);
+  void WithdrawNonblockingLocks();
   void SubmitCancel(const Request& request);
   // For a request that its master has removed without a decision.
   void CompleteUndecided(locking::EntryId id);
@@ -149,6 +151,7 @@ class RangeRequests {
   absl::btree_set<std::pair<locking::EntryId, locking::EntryId>> request_ids_by_handle_;
   boost::unordered_flat_map<locking::EntryId, UnversionedLock> unversioned_locks_;
   std::size_t unlock_count_ = 0;
+  Timer fence_timer_{environment_.scheduler};  // Pending while a fence is late.
 };
 
 }  // namespace godwit::records

@@ -89,6 +89,16 @@ bool BackupStore::HasBackup(const Locate& query) const {
   });
 }
 
+bool BackupStore::HasBackupFrom(NodeId origin,
+                                absl::FunctionRef<bool(const HandleState&)> is_selected) const {
+  const auto entry = origins_.find(origin);
+  return entry != origins_.end() &&
+         std::ranges::any_of(entry->second.backups, [&](const auto& backup) {
+           CountBulkStep();
+           return is_selected(backup.second.Decode().handles(0));
+         });
+}
+
 void BackupStore::DiscardBackups(HandleFilter filter) {
   for (auto& [node, origin] : origins_) {
     boost::unordered::erase_if(origin.backups, [&](auto& entry) {

@@ -24,6 +24,7 @@ class BackupStore {
   void ApplyChanges(NodeId origin, const proto::durable::Message::Backups& batch);
   // Returns true if a node that is not declared dead has such a backup here.
   bool HasBackup(const Locate& query) const;
+  bool HasBackupFrom(NodeId origin, absl::FunctionRef<bool(const HandleState&)> is_selected) const;
   // Also discards the orphans that `filter` selects.
   void DiscardBackups(HandleFilter filter);
   // Extends the enforcement for a node whose heartbeats have stopped only on its link to this one.

@@ -61,8 +61,15 @@ Task<Status> DurableService::CloseInstance(const DurableRequest& request, std::s
   const auto is_refusal = [](const Message::Response& response) {
     return response.has_later_instance();
   };
-  const auto outcome =
-      co_await owner_poll_.AskOwners(std::move(message), {.is_conclusive = is_refusal});
+  // A node without a lease serves no client, so only a backup can continue one of its handles. That
+  // becomes an orphan, which the request can remove, at the node's death.
+  const bool needs_lease = poll_.GetView().cluster_version >= cluster_log::kRelease05Version;
+  auto outcome = co_await owner_poll_.AskOwners(
+      message, {.is_conclusive = is_refusal, .needs_lease = needs_lease});
+  if (std::ranges::any_of(outcome->responses | std::views::values,
+                          &Message::Response::has_instance_backup)) {
+    outcome = co_await owner_poll_.AskOwners(std::move(message), {.is_conclusive = is_refusal});
+  }
   co_return std::ranges::any_of(outcome->responses | std::views::values, is_refusal)
       ? kLaterInstanceExists
       : Status::kSuccess;
@@ -82,9 +89,13 @@ Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
     response.set_has_later_instance(true);
     return false;
   };
-  store_.RemoveOrphans([&](const HandleState& state) {
+  const auto is_state_selected = [&](const HandleState& state) {
     return is_selected(state.durability(), state.claim().key().inode());
-  });
+  };
+  store_.RemoveOrphans(is_state_selected);
+  for (const Member member : poll_.GetView().evicted) {
+    if (store_.HasBackupFrom(member.id, is_state_selected)) response.set_has_instance_backup(true);
+  }
   for (const HandleId id : table_.ListHandleIds()) {
     const DurableHandlePointer handle = table_.Find(id);
     if (!handle || !is_selected(handle->durability, handle->claim->file->key.inode)) continue;

@@ -18,14 +18,14 @@ class InstanceClient(SigningClient, LeasingClient):
         body = struct.pack("<HHH2xI16s8xH", 36, 1, 1, 0, os.urandom(16), 0x300)
         return self.execute_request(Command.NEGOTIATE, body)
 
-    def open_instance(self, path, instance_id, is_durable=True):
-        """Opens the file for reading and writing, without sharing and without a lease."""
+    def open_instance(self, path, instance_id, is_durable=True, access=3, share_mode=0):
+        """Opens the file without a lease, by default for reading and writing without sharing."""
         contexts = struct.pack("<IHH2xHI16sH2x16s4x", 56 * is_durable, 16, 16, 32, 20,
                                CONTEXT_NAME, 20, instance_id)
         contexts += encode_contexts({"DH2Q": bytes(16) + os.urandom(16)}) * is_durable
         name = encode_text(path.replace("/", "\\"))
         padded_name = name + bytes(-len(name) % 8)
-        body = struct.pack("<H22xI4xII4xHHII", 57, 3, 0, 3, 120, len(name),
+        body = struct.pack("<H22xI4xII4xHHII", 57, access, share_mode, 3, 120, len(name),
                            120 + len(padded_name), len(contexts))
         self.send_request(Command.CREATE, body + padded_name + contexts)
         return self.receive_open()

@@ -283,3 +283,20 @@ def test_handle_that_is_removing_its_name_prevents_no_write_caching(start_slow_c
         deleter.send_request(Command.CLOSE, encode_close(file_id))
         rule.wait_until_blocked()
         assert holder.open_leased("kept/file").caching == "RHW"
+
+
+@pytest.mark.parametrize("info_class", [RENAME, DISPOSITION], ids=["rename", "deletion"])
+def test_close_behind_a_waiting_request_ends_its_lease(holder, other, path, info_class):
+    """Each request waits for the other client's break, which that answers with a close."""
+    file_ids = {client: client.open_leased(path, "RH", access="rd").file_id
+                for client in (holder, other)}
+    for client, file_id in file_ids.items():
+        value = encode_rename(path + file_id.hex()) if info_class == RENAME else b"\1"
+        send_set_info(client, file_id, info_class, value)
+    start_time = time.monotonic()
+    for client, file_id in file_ids.items():
+        client.send_request(Command.CLOSE, encode_close(file_id))
+    for client in file_ids:
+        client.socket.settimeout(60)
+        assert [client.receive_final_response().status for _ in range(2)] == [Status.SUCCESS] * 2
+    assert time.monotonic() - start_time < 25  # A break expires after 35 s.

@@ -300,12 +300,17 @@ bool CachingClient::MustSurviveFailure() const {
 
 Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags) {
   const sessions::LockSequence sequence{offset == 0 ? 0U : 1U, lock_request_count_ % 16};
-  return CallOnNode([=, this]() -> Task<Status> {
+  const auto send_request = [=, this]() -> Task<Status> {
     const files::LockElement element{{offset, kValueSize}, flags};
     const auto version =
         co_await session_->GetLocks().ChangeLocks(handle_id_, {&element, 1}, {}, sequence);
     co_return version ? Status::kSuccess : version.error();
-  });
+  };
+  Status status = co_await CallOnNode(send_request);
+  // A failing fence has ended its wait, without an effect.
+  while (status == Status::kRetry && flags == kLock && IsConnected())
+    status = co_await CallOnNode(send_request);
+  co_return status;
 }
 
 // No other client locks this range, so only a lost or repeated request can fail.

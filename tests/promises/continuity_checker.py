@@ -158,10 +158,9 @@ def explain_refusal(reconnection, event, operations, faults):
         return "first break"
     if "failure" not in event:
         return None
-    first_break_time = colleagues[0].sent if colleagues and colleagues[0].sent < start else 0
     return explain_failure(
         [reconnection], faults, list_faults_since_use(reconnection, faults), handle.answered,
-        first_break_time, has_conflict)
+        handle.session.break_time, has_conflict)
 
 
 def check_durable_handles(operations, files, faults, report):

@@ -471,6 +471,7 @@ class Client:
 
         async def connect_editor(previous_session=None):
             def acknowledge_break(flags, key, caching):
+                new_session.record.break_time = monotonic()
                 if flags & 1 and not new_session.has_ended:
                     new_session.submit_request(
                         "acknowledge", self.target, lease_key=key, caching=caching)

@@ -129,8 +129,14 @@ def explain_loss(attempts, operations, faults):
         return "timeout"
     concurrent_faults = [fault for fault in faults if fault in failures or (
         not fault.lethal_node_ids and start_time <= fault.end and fault.start <= end_time)]
+    if not failures:
+        return None
+    # A waiting lock request breaks the lease, and the backup changes before the client is told.
+    break_time = handle.session.break_time or max(
+        [0] + [each.sent for each in colleagues
+               if each.timeout and handle.caching and each.sent < failures[0].start])
     return explain_failure(
-        attempts, faults, concurrent_faults, handle.answered, 0, is_needed) if failures else None
+        attempts, faults, concurrent_faults, handle.answered, break_time, is_needed)
 
 
 def check_release(handle, attempts, conflicts, faults, report):

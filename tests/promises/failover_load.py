@@ -282,6 +282,7 @@ class FailoverClient(MoveClient):
 
         async def connect_holder(previous_session=None):
             def acknowledge_break(flags, key, caching):
+                new_session.record.break_time = monotonic()
                 if flags & 1 and not new_session.has_ended:
                     new_session.submit_request(
                         "acknowledge", fields["path"], lease_key=key, caching=caching)

@@ -62,6 +62,7 @@ class SessionRecord:
     logoff = None
     move_count = resume_count = 0
     host_ids = frozenset()  # The nodes that can have had it at its loss; see session_hosts.py.
+    break_time = 0.0  # Of its latest lease break, in the roles with one durable handle.
     has_crashed = False  # A failure of one of those explains the loss.
 
     def __init__(self, name, protocol, home_node_id, uses_public_address):

@@ -93,6 +93,7 @@ godwit_patch_sources(next_release_sources next_release
     persistent/batch.cc
     persistent/batch_builder.cc)
 godwit_patch_sources(defective_sources defects
+    files/descriptors/descriptor_cache.cc
     files/directories/directory_leases.cc
     files/io/data_cache.cc
     files/io/modification_claims.cc
@@ -100,6 +101,7 @@ godwit_patch_sources(defective_sources defects
     inspection/force_close.cc
     locking/range_set.cc
     membership/fencer.cc
+    namespace/intents/intent_replayer.cc
     namespace/transactions/link_remover.cc
     namespace/transactions/link_renamer.cc
     persistent/coordinator.cc

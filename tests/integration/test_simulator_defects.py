@@ -20,6 +20,8 @@ from local_cluster import BUILD_DIRECTORY, run_program
     ("ignored-direct-write", "a part has outdated data"),
     ("endless-stable-period", "a part has outdated data"),
     ("unchecked-descriptor", "a part has outdated data"),
+    ("ignored-sync-error", "read is stale"),
+    ("unreplayed-deletion", "deleted file"),
 ])
 def test_defect_is_detected(defect, violation):
     environment = {**os.environ, "GODWIT_DEFECT": defect}

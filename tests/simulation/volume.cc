@@ -14,6 +14,33 @@ void RevertData(Inode& inode) {
   inode.caching_host.reset();
 }
 
+// A journaling file system commits the removal that frees an inode number before it commits the
+// number's next file. Syncs each directory below `root` that still has a durable entry of such a
+// removed file, and returns true if there was one.
+bool SyncRemovalsOfReusedNumbers(Inode& root) {
+  std::vector<Inode*> durable_inodes{&root};
+  std::set<Inode*> visited_inodes{&root};
+  std::map<std::uint64_t, std::uint64_t> max_generations;  // By inode number.
+  for (std::size_t index = 0; index < durable_inodes.size(); ++index) {
+    const Inode& inode = *durable_inodes[index];
+    std::uint64_t& max_generation = max_generations[inode.metadata.inode];
+    max_generation = std::max(max_generation, inode.generation);
+    for (const auto& [name, child] : inode.synced_entries) {
+      if (visited_inodes.insert(child.get()).second) durable_inodes.push_back(child.get());
+    }
+  }
+  const auto is_superseded = [&](const auto& entry) {
+    return entry.second->generation < max_generations[entry.second->metadata.inode];
+  };
+  bool has_synced = false;
+  for (Inode* directory : durable_inodes) {
+    if (std::ranges::none_of(directory->synced_entries, is_superseded)) continue;
+    directory->synced_entries = directory->entries;
+    has_synced = true;
+  }
+  return has_synced;
+}
+
 }  // namespace
 
 Volume::Volume(const EventQueue& events)
@@ -68,8 +95,9 @@ void Volume::LoseUnsyncedState() {
     inode->metadata.link_count = 0;
   }
   late_writes_.clear();
+  while (SyncRemovalsOfReusedNumbers(*root_)) continue;
+  inodes_.clear();
   RestoreSyncedState(root_);
-  std::erase_if(inodes_, [](const auto& entry) { return entry.second->metadata.link_count == 0; });
 }
 
 void Volume::LoseCachedData(NodeId host) {
@@ -155,16 +183,13 @@ std::shared_ptr<Inode> Volume::CreateInode(FileType type, std::uint32_t mode,
   if (has_birth_times_) inode->metadata.birth_time = GetTimestamp();
   inode->metadata.access_time = GetTimestamp();
   MarkModified(*inode);
-  AssignNumber(inode);
-  return inode;
-}
-
-void Volume::AssignNumber(const std::shared_ptr<Inode>& inode) {
+  inode->generation = ++inode_count_;
   const bool has_gap = !inodes_.empty() && inodes_.rbegin()->first != inodes_.size();
   std::uint64_t number = has_gap ? 1 : inodes_.size() + 1;
   while (inodes_.contains(number)) ++number;
   inode->metadata.inode = number;
   inodes_.emplace(number, inode);
+  return inode;
 }
 
 void Volume::FreeIfUnreferenced(const Inode& inode) {
@@ -206,8 +231,7 @@ void Volume::AddDurableEntry(std::string_view path, const std::shared_ptr<Inode>
 
 void Volume::RestoreSyncedState(const std::shared_ptr<Inode>& inode) {
   if (++inode->metadata.link_count > 1) return;
-  // An unsynced unlink can bring back a file whose number was reused meanwhile.
-  if (inodes_.emplace(inode->metadata.inode, inode).first->second != inode) AssignNumber(inode);
+  inodes_.emplace(inode->metadata.inode, inode);
   RevertData(*inode);
   inode->page_caches.clear();
   inode->entries = inode->synced_entries;

@@ -82,7 +82,8 @@ struct Inode {
   }
 
   FileMetadata metadata;
-  std::string data;  // A regular file's content, or a symbolic link's target.
+  std::uint64_t generation = 0;  // Orders the files that have had one inode number.
+  std::string data;              // A regular file's content, or a symbolic link's target.
   std::string synced_data;
   std::map<std::string, std::string> extended_attributes;
   Entries entries;
@@ -188,7 +189,6 @@ class Volume {
   WallTime GetTimestamp() const;
   std::uint64_t GetAvailableSpace() const;
   std::shared_ptr<Inode> CreateInode(FileType type, std::uint32_t mode, const Credentials& owner);
-  void AssignNumber(const std::shared_ptr<Inode>& inode);
   void FreeIfUnreferenced(const Inode& inode);
   void AddEntry(Inode& directory, std::string_view name, const std::shared_ptr<Inode>& inode);
   void RemoveEntry(Inode& directory, std::string_view name);
@@ -212,6 +212,7 @@ class Volume {
   FaultInjector injector_;
   LateWriteHandler late_write_handler_;
   std::map<std::uint64_t, std::shared_ptr<Inode>> inodes_;  // Those with a name or a descriptor.
+  std::uint64_t inode_count_ = 0;                           // Including freed ones.
   std::shared_ptr<Inode> root_;
 };
 

@@ -125,3 +125,17 @@ insert_code(files/directories/directory_leases.cc
 insert_code(sessions/continuity/backup_sender.cc
   "if (SendFirstCopy(*handle)) {"
   [[if (HasDefect("outdated-backup")) co_return;]])
+
+insert_code(files/descriptors/descriptor_cache.cc
+  "co_await lost_writes_.ReportLoss(handle, synced.error());"
+  [[if (HasDefect("ignored-sync-error")) co_return SystemResult<>();]])
+
+insert_code(namespace/intents/intent_replayer.cc
+  "services_.environment.counters.Increment(\"files.restored_deletions\");"
+  [[if (HasDefect("unreplayed-deletion")) {
+      std::ignore = co_await services_.intent_log.EndIntent(intent.id);
+      std::ignore = co_await services_.locks.Close(*grant->claim, [&](const auto& state) {
+        return services_.remover.TryRemoveOrphanedLink(link.first, state);
+      });
+      co_return Status::kSuccess;
+    }]])

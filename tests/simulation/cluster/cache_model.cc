@@ -105,8 +105,6 @@ Duration CacheModel::GetEndTime(const Write& write) const {
 }
 
 void CacheModel::CheckValue(std::size_t index, Duration time, std::string_view reader) {
-  // A failed sync can restore older data.
-  if (cluster_.GetShareFaults().HasErrorSince({})) return;
   const Duration end_time = GetEndTime(writes_.at(index));
   for (std::size_t later = index + 1; later < writes_.size(); ++later) {
     if (writes_[later].start_time > end_time && GetEndTime(writes_[later]) < time) {

@@ -7,20 +7,20 @@
 namespace godwit::simulation {
 namespace {
 
+constexpr std::size_t kMaxIdleClientCount = 8;
+
 class CacheWorkload final : public Workload {
  public:
   explicit CacheWorkload(Cluster& cluster)
       : cluster_(cluster), simulation_(cluster.GetSimulation()), random_(simulation_.GetRandom()) {
-    for (int index = random_.DrawOneOf({1, 3, 10}); index > 0; --index) {
-      const CacheModel& model = models_.emplace_back(cluster, fmt::format("cached-{}", index));
-      const std::string path = GetStoragePath(model.GetPath());
-      simulation_.GetVolume().WriteFile(path, "");
-      simulation_.GetVolume().FindInode(path)->has_constant_times = random_.DrawBool(0.5);
-    }
+    for (int index = random_.DrawOneOf({1, 3, 10}); index > 0; --index)
+      CreateFile(models_.emplace_back(cluster, fmt::format("cached-{}", index)));
   }
 
   Task<> RunIteration(ClientSession& session) override {
     if (!std::exchange(has_changed_share_, true)) return MakeShareAvailable(session);
+    if (idle_models_.size() < kMaxIdleClientCount && random_.DrawBool(0.2))
+      StartIdleClient(session.GetScheduler());
     CacheModel& model = random_.DrawElement(models_);
     if (random_.DrawBool(0.02)) return ChangeCase(session, model);
     if (random_.DrawBool(0.3)) return AccessWithoutLease(session, model);
@@ -28,6 +28,7 @@ class CacheWorkload final : public Workload {
   }
 
   Task<> CheckFinalState(ClientSession& session) override {
+    while (!idle_tasks_.IsEmpty()) co_await SleepFor(session.GetScheduler(), 1s);
     // A disconnected handle can refuse other opens for so long.
     co_await SleepFor(session.GetScheduler(), sessions::kGracePeriod);
     std::vector<OpenArguments> files;
@@ -37,6 +38,20 @@ class CacheWorkload final : public Workload {
   }
 
  private:
+  void CreateFile(const CacheModel& model) {
+    const std::string path = GetStoragePath(model.GetPath());
+    simulation_.GetVolume().WriteFile(path, "");
+    simulation_.GetVolume().FindInode(path)->has_constant_times = random_.DrawBool(0.5);
+  }
+
+  // Its handle has a file of its own, and stays unchanged for long enough to get all its backups.
+  void StartIdleClient(Scheduler& scheduler) {
+    CacheModel& model =
+        idle_models_.emplace_back(cluster_, fmt::format("idle-{}", idle_models_.size()));
+    CreateFile(model);
+    idle_tasks_.Spawn(clients_.emplace_back(cluster_, scheduler, model, clients_.size()).Run(15s));
+  }
+
   static Task<> MakeShareAvailable(ClientSession& session) {
     proto::AdminRequest request;
     request.mutable_share_set()->set_name(kShareName);
@@ -81,7 +96,9 @@ class CacheWorkload final : public Workload {
   Random& random_;
   bool has_changed_share_ = random_.DrawBool(0.3);
   std::deque<CacheModel> models_;
+  std::deque<CacheModel> idle_models_;
   std::deque<CachingClient> clients_;
+  TaskScope idle_tasks_;
 };
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "simulation/cluster/caching_client.h"
 
+#include <ranges>
+
 #include "files/handles/handle.h"
 #include "records/leases/lease_table.h"
 #include "sessions/continuity/durable_service.h"
+#include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {
 namespace {
@@ -16,10 +19,15 @@ constexpr std::uint32_t kLock =
     files::LockElement::kExclusive | files::LockElement::kFailImmediately;
 constexpr std::uint32_t kUnlock = files::LockElement::kUnlock;
 constexpr Duration kMaxMessageDelay = 2500ms;
+constexpr Duration kMaxEvictionDelay = 4s;
+constexpr Duration kMaxHeartbeatAge = 600ms;  // A node sends its backups two a second.
+// A handle that has not changed for this time survives so many simultaneous failures.
+constexpr Duration kCopyDelay = 3s;
+constexpr std::size_t kMaxFailureCount = 3;
+constexpr Duration kIdlePollInterval = 500ms;
 
 // Returns a time before which the node has neither crashed nor become silent for good.
 Duration GetFailureTime(Daemon* daemon) {
-  constexpr Duration kMaxEvictionDelay = 4s;
   const DaemonHistory& history = daemon->GetHistory();
   const Duration time = std::min({history.stop_time, history.eviction_time, history.death_time});
   if (time == kNever) return kNever;
@@ -28,6 +36,16 @@ Duration GetFailureTime(Daemon* daemon) {
   const bool is_crash = fault != history.fault_times.end() && *fault == history.stop_time &&
                         history.stop_time == time;
   return is_crash ? time : time - kMaxEvictionDelay;
+}
+
+// Returns a time until which a node that has failed was heard. An outage can delay its eviction.
+Duration GetSilenceTime(const Cluster& cluster, Daemon* daemon) {
+  Duration time = GetFailureTime(daemon);
+  for (const Fault& fault : std::views::reverse(cluster.GetFaults())) {
+    if (fault.HasTarget(daemon->GetId()) && fault.OverlapsInterval(time, time))
+      time = fault.start_time;
+  }
+  return time;
 }
 
 }  // namespace
@@ -41,9 +59,11 @@ CachingClient::CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel&
   request_.is_key_of_inode = request_.key && random_.DrawBool(0.3);  // It is Linux's.
 }
 
-Task<> CachingClient::Run() {
+Task<> CachingClient::Run(Duration idle_duration) {
   if (co_await Connect() == Status::kSuccess && co_await Open() == Status::kSuccess) {
     while (random_.DrawBool(0.9)) {
+      if (idle_duration > 0s && random_.DrawBool(0.5))
+        co_await WaitWhileConnected(std::exchange(idle_duration, {}));
       if (random_.DrawBool(0.1)) co_await Disconnect();
       if (grant_id_ && random_.DrawBool(0.3)) co_await Disconnect();
       if (!IsConnected() && ((grant_id_ && random_.DrawBool(0.7)) || !co_await Reconnect())) {
@@ -70,6 +90,14 @@ Task<> CachingClient::Run() {
   DiscardCachedWrite();
 }
 
+Task<> CachingClient::WaitWhileConnected(Duration duration) {
+  const Duration end_time = simulation_.GetTime() + duration;
+  while (IsConnected() && !unanswered_break_ && simulation_.GetTime() < end_time) {
+    co_await SleepFor(scheduler_, kIdlePollInterval);
+    std::ignore = co_await CallOnNode([]() -> Task<Status> { co_return Status::kSuccess; });
+  }
+}
+
 void CachingClient::HandleDetached() {
   if (cache_.daemon != nullptr) is_drained_ = true;
   LoseConnection();
@@ -79,14 +107,16 @@ void CachingClient::HandleExport() {
   NodeClient::HandleExport();
   has_moving_handle_ = std::exchange(cache_.daemon, nullptr) != nullptr;
   if (!has_moving_handle_) return;
+  cluster_.GetLogger().debug("caching client {}: exported by node={}", index_, daemon_->GetId());
   previous_handle_ = FindHandle(*daemon_);
-  loss_time_ = export_time_;
+  change_time_ = loss_time_ = export_time_;
 }
 
 void CachingClient::HandleImport(Daemon& daemon) {
   NodeClient::HandleImport(daemon);
   if (!has_moving_handle_) return;
   cache_.daemon = &daemon;
+  change_time_ = simulation_.GetTime();
   if (cache_.break_time == kNever && cache_.IsProtected(simulation_.GetTime()))
     model_.CheckRestoredCache(cache_, export_time_);
 }
@@ -95,9 +125,11 @@ void CachingClient::LoseConnection() {
   NodeClient::LoseConnection();
   Daemon* const host = std::exchange(cache_.daemon, nullptr);
   if (host == nullptr) return;
+  cluster_.GetLogger().debug("caching client {}: lost node={}", index_, host->GetId());
   previous_handle_ = FindHandle(*host);
   const DaemonHistory& history = host->GetHistory();
   loss_time_ = std::min({simulation_.GetTime(), history.stop_time, history.death_time});
+  if (GetFailureTime(host) == kNever || history.is_stopping) change_time_ = simulation_.GetTime();
 }
 
 void CachingClient::SendLeaseBreak(SessionId /*session_id*/, sessions::HandleId /*handle_id*/,
@@ -138,6 +170,8 @@ Task<Status> CachingClient::Open() {
     is_durable_ = opened->durable_timeout.has_value();
     is_resilient_ = is_persistent_ = opened->is_persistent;
     handle_id_ = opened->handle_id;
+    cluster_.GetLogger().debug("caching client {}: opened handle={:x} node={} is_persistent={}",
+                               index_, ToInteger(handle_id_), daemon_->GetId(), is_persistent_);
     cache_.grant_time = simulation_.GetTime();
     StoreCaching(opened->lease ? opened->lease->caching : Caching::kNone);
     model_.CheckOpen(&cache_, simulation_.GetTime());
@@ -161,17 +195,19 @@ Task<bool> CachingClient::Reconnect() {
   co_await SleepFor(scheduler_, random_.DrawOneOf<Duration>({0ms, 1ms, 100ms, 100ms, 8s}));
   if (co_await Connect() != Status::kSuccess) co_return false;
   reconnection_time_ = simulation_.GetTime();
+  cluster_.GetLogger().debug("caching client {}: reconnecting", index_);
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
     const auto opened = co_await session_->GetDurableOpener().Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
-    if (opened == Fail(Status::kObjectNameNotFound) && !has_expired_write_caching_ &&
-        (MustReconnect() || MustSurviveFailure())) {
-      cluster_.ReportViolation(fmt::format("a handle was lost without a cause: client={}", index_));
+    if (!opened) {
+      CheckRefusal(opened.error());
+      co_return opened.error();
     }
-    if (!opened) co_return opened.error();
     if (!IsConnected()) co_return Status::kSessionLost;
     if (MustReconnect()) cluster_.RecordEvent("client.required_reconnection", daemon_->GetId());
     if (MustSurviveFailure()) {
+      if (!HasCopiesAtEachFailure(ListFailures()))
+        cluster_.RecordEvent("client.required_with_all_copies", daemon_->GetId());
       if (ListFailures().size() > 1)
         cluster_.RecordEvent("client.required_after_failures", daemon_->GetId());
       cluster_.RecordEvent(
@@ -206,6 +242,26 @@ Task<bool> CachingClient::Reconnect() {
     co_await ToggleLock();
   }
   co_return true;
+}
+
+void CachingClient::CheckRefusal(Status status) {
+  const ShareFaults& faults = cluster_.GetShareFaults();
+  if (status == Status::kRetry || !IsConnected() || has_expired_write_caching_ ||
+      (IsStorageError(status) && faults.HasErrorSince(reconnection_time_))) {
+    return;
+  }
+  // A lost write ends a handle. Its node syncs the file and its name at a disconnection or move.
+  // After a crash, the sync also reports an older loss that another handle of the file remembers.
+  const std::string path = GetStoragePath(model_.GetPath());
+  if (faults.HasWriteErrorSince(open_time_, path) ||
+      faults.HasWriteErrorSince(open_time_, kShareDirectory)) {
+    return;
+  }
+  if (MustReconnect() || (MustSurviveFailure() && !faults.HasWriteErrorSince({}, path))) {
+    cluster_.ReportViolation(fmt::format(
+        "a handle was lost without a cause: client={} status={} is_persistent={} failure_count={}",
+        index_, GetStatusName(status), is_persistent_, ListFailures().size()));
+  }
 }
 
 sessions::DurableHandlePointer CachingClient::FindHandle(Daemon& daemon) const {
@@ -247,37 +303,46 @@ bool CachingClient::MustReconnect() const {
   return now < loss_time_ + grace_period &&
          (cache_.break_time == kNever || now < cache_.break_time + sessions::kGracePeriod) &&
          std::ranges::none_of(cluster_.GetDaemons(), has_failed) &&
-         std::ranges::any_of(cluster_.GetRunningDaemons(), is_enabled) &&
-         !cluster_.GetShareFaults().HasErrorSince({});
+         std::ranges::any_of(cluster_.GetRunningDaemons(), is_enabled);
 }
 
 std::vector<Daemon*> CachingClient::ListFailures() const {
   std::vector<Daemon*> failures;
-  std::set<NodeId> failed_nodes;
   for (Daemon& daemon : cluster_.GetDaemons()) {
-    const DaemonHistory& history = daemon.GetHistory();
-    if (history.death_time < open_time_) continue;
-    if (history.is_stopping) return {};
-    if (GetFailureTime(&daemon) == kNever) continue;
-    failures.push_back(&daemon);
-    failed_nodes.insert(daemon.GetId());
+    if (daemon.GetHistory().death_time >= open_time_ && GetFailureTime(&daemon) != kNever)
+      failures.push_back(&daemon);
   }
   std::ranges::sort(failures, {}, GetFailureTime);
-  const auto is_present = [this](NodeId node) { return presence_.IsPresent(node); };
-  const auto has_same_masters = [&](Daemon* daemon) {
-    const auto& presence = daemon->GetNode().GetRecordManager().GetBuckets().GetPresence();
-    return std::ranges::includes(failed_nodes, presence.ListAdvancedNodes(presence_));
-  };
-  if (failed_nodes.size() == cluster_.GetNodeIds().size() ||
-      !std::ranges::all_of(cluster_.GetNodeIds(), is_present) ||
-      !std::ranges::all_of(cluster_.GetRunningDaemons(), has_same_masters)) {
-    return {};
-  }
   return failures;
 }
 
-bool CachingClient::HasCopiesAtFailures(std::span<Daemon* const> failures) const {
-  if (failures.size() <= 1) return !failures.empty();
+std::set<NodeId> CachingClient::ListAbsentNodes(std::span<Daemon* const> failures) const {
+  std::set<NodeId> nodes;
+  for (const Daemon* daemon : failures) nodes.insert(daemon->GetId());
+  for (const NodeId node : cluster_.GetNodeIds()) {
+    if (!presence_.IsPresent(node)) nodes.insert(node);
+  }
+  for (Daemon* daemon : cluster_.GetRunningDaemons()) {
+    const auto& presence = daemon->GetNode().GetRecordManager().GetBuckets().GetPresence();
+    for (const NodeId node : presence.ListAdvancedNodes(presence_)) nodes.insert(node);
+    if (daemon->GetHistory().is_stopping) nodes.insert(daemon->GetId());
+  }
+  return nodes;
+}
+
+bool CachingClient::HasCopiesAtEachFailure(std::span<Daemon* const> failures) const {
+  std::set<NodeId> crashed_nodes;
+  for (Daemon* daemon : failures) {
+    if (daemon->GetHistory().is_stopping) return false;
+    crashed_nodes.insert(daemon->GetId());
+  }
+  const auto is_present = [this](NodeId node) { return presence_.IsPresent(node); };
+  if (failures.empty() || crashed_nodes.size() == cluster_.GetNodeIds().size() ||
+      ListAbsentNodes(failures) != crashed_nodes ||
+      !std::ranges::all_of(cluster_.GetNodeIds(), is_present)) {
+    return false;
+  }
+  if (failures.size() == 1) return true;
   // The restoration itself withdraws the copies.
   if (GetFailureTime(failures.back()) >= reconnection_time_) return false;
   const auto is_early = [](Daemon* previous, Daemon* next) {
@@ -286,24 +351,47 @@ bool CachingClient::HasCopiesAtFailures(std::span<Daemon* const> failures) const
   return std::ranges::adjacent_find(failures, is_early) == failures.end();
 }
 
-// The backup of a handle that is not persistent can be on its way.
+bool CachingClient::HasAllCopies(std::span<Daemon* const> failures) const {
+  if (failures.empty() || GetFailureTime(failures.back()) >= reconnection_time_) return false;
+  const Duration copy_time = change_time_ + kCopyDelay + kMaxMessageDelay;
+  const std::size_t absent_count = ListAbsentNodes(failures).size();
+  const auto is_later = [&](Daemon* daemon) {
+    return daemon->GetHistory().death_time < change_time_ ||
+           copy_time < GetSilenceTime(cluster_, daemon);
+  };
+  return absent_count <= kMaxFailureCount && absent_count < cluster_.GetNodeIds().size() &&
+         std::ranges::all_of(failures, is_later) &&
+         !model_.HasOtherRequestSince(cache_, change_time_);
+}
+
 bool CachingClient::MustSurviveFailure() const {
   const Duration now = simulation_.GetTime();
-  if (now >= loss_time_ + 10s || (cache_.break_time != kNever && now >= cache_.break_time + 10s) ||
-      !HasCopiesAtFailures(ListFailures()) || cluster_.GetShareFaults().HasErrorSince({})) {
+  const std::vector<Daemon*> failures = ListFailures();
+  if (now >= std::min(loss_time_, cache_.break_time) + sessions::kGracePeriod ||
+      !(HasCopiesAtEachFailure(failures) || HasAllCopies(failures))) {
     return false;
   }
-  return is_persistent_ ||
-         (cache_.break_time == kNever && backup_time_ + kMaxMessageDelay < loss_time_ &&
-          !model_.HasOtherRequestSince(cache_, loss_time_ - kMaxMessageDelay));
+  Duration silence_time = now;  // Of the first node that can have had the handle.
+  for (Daemon* daemon : failures) {
+    if (daemon->GetHistory().death_time >= loss_time_)
+      silence_time = std::min(silence_time, GetSilenceTime(cluster_, daemon));
+  }
+  if (is_persistent_ && now < silence_time + sessions::kEnforcementPeriod - kMaxHeartbeatAge)
+    return true;
+  // The backup of a handle that is not persistent can be on its way.
+  const Duration backup_deadline = std::min(loss_time_, silence_time) - kMaxMessageDelay;
+  return cache_.break_time == kNever && (is_persistent_ || backup_time_ < backup_deadline) &&
+         !model_.HasOtherRequestSince(cache_, backup_deadline);
 }
 
 Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags) {
   const sessions::LockSequence sequence{offset == 0 ? 0U : 1U, lock_request_count_ % 16};
   const auto send_request = [=, this]() -> Task<Status> {
     const files::LockElement element{{offset, kValueSize}, flags};
+    change_time_ = simulation_.GetTime();
     const auto version =
         co_await session_->GetLocks().ChangeLocks(handle_id_, {&element, 1}, {}, sequence);
+    change_time_ = simulation_.GetTime();
     co_return version ? Status::kSuccess : version.error();
   };
   Status status = co_await CallOnNode(send_request);
@@ -460,7 +548,7 @@ void CachingClient::StoreCaching(Caching caching) {
   cluster_.GetLogger().debug("caching client {}: path={} caching={}", index_, model_.GetPath(),
                              ToInteger(caching));
   cache_.caching = caching;
-  backup_time_ = simulation_.GetTime();
+  change_time_ = backup_time_ = simulation_.GetTime();
   if (!HasAny(caching, Caching::kRead)) cache_.value.reset();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sessions/continuity/durable_handle.h"
 #include "simulation/cluster/cache_model.h"
 #include "simulation/cluster/node_client.h"
@@ -12,7 +14,8 @@ class CachingClient final : NodeClient {
  public:
   CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model, std::size_t index);
 
-  Task<> Run();
+  // Once, it leaves its handle unchanged for `idle_duration`.
+  Task<> Run(Duration idle_duration = {});
 
  private:
   void SendLeaseBreak(SessionId session_id, sessions::HandleId handle_id,
@@ -24,18 +27,23 @@ class CachingClient final : NodeClient {
   records::ScopedLock TrackRequest() override { return model_.TrackRequest(cache_); }
 
   Task<Status> Open();
+  Task<> WaitWhileConnected(Duration duration);
   Task<bool> Reconnect();
+  void CheckRefusal(Status status);
   sessions::DurableHandlePointer FindHandle(Daemon& daemon) const;
   Task<> InspectLostFile();
   // Returns true if no conflicting request closes its handle in the grace period.
   bool IsAwaited() const;
   // Returns true if neither a conflict, a timeout nor a failure can have closed its handle.
   bool MustReconnect() const;
-  // Returns the nodes that have failed since its open, in that order. Returns none if one has
-  // stopped, if no other remains, or if anything else has changed the masters.
+  // Returns the nodes that have failed or stopped since its open, in that order.
   std::vector<Daemon*> ListFailures() const;
-  // Returns true if the backups and guards had their copies before each of `failures`.
-  bool HasCopiesAtFailures(std::span<Daemon* const> failures) const;
+  // Returns the nodes of `failures`, and the others that have not been present since its open.
+  std::set<NodeId> ListAbsentNodes(std::span<Daemon* const> failures) const;
+  // Returns true if only `failures` have changed the masters, and left time for new copies.
+  bool HasCopiesAtEachFailure(std::span<Daemon* const> failures) const;
+  // Returns true if the handle had its further backups, and not all of those can have been absent.
+  bool HasAllCopies(std::span<Daemon* const> failures) const;
   bool MustSurviveFailure() const;
   Task<Status> ChangeLock(std::uint64_t offset, std::uint32_t flags);
   Task<> ToggleLock();
@@ -61,6 +69,7 @@ class CachingClient final : NodeClient {
   records::Presence presence_;  // Before its open.
   Duration open_time_{};
   Duration backup_time_{};        // Of the latest change that has sent a backup without waiting.
+  Duration change_time_{};        // Of the latest change of any backup.
   Duration reconnection_time_{};  // When the latest began.
   bool is_drained_ = false;       // From a forced drain until the reconnection.
   bool has_moving_handle_ =

@@ -287,22 +287,22 @@ Task<> ClientConnection::FollowSession(Duration delay) {
   co_await SleepFor(client_scheduler_, delay);
   std::vector<NodeId> nodes{daemon_->GetId()};
   while (is_following_ && session_ == old_session && !IsLost()) {
-    for (const NodeId node : nodes) SendResume(node);
+    for (const NodeId node : nodes) SendResume(node, /*is_redirected=*/false);
     co_await SleepFor(client_scheduler_, kFollowInterval);
     nodes = cluster_.GetNodeIds();
   }
 }
 
-void ClientConnection::SendResume(NodeId node) {
+void ClientConnection::SendResume(NodeId node, bool is_redirected) {
   for (Daemon* daemon : cluster_.GetRunningDaemons()) {
     if (daemon->GetId() != node) continue;
-    daemon->GetProcess().GetEventLoop().Post([this, daemon] {
-      if (is_following_) server_tasks_.Spawn(ResumeMovedSession(*daemon));
+    daemon->GetProcess().GetEventLoop().Post([this, daemon, is_redirected] {
+      if (is_following_) server_tasks_.Spawn(ResumeMovedSession(*daemon, is_redirected));
     });
   }
 }
 
-Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
+Task<> ClientConnection::ResumeMovedSession(Daemon& daemon, bool is_redirected) {
   const sessions::SessionPointer old_session = session_;
   sessions::SessionManager& manager = daemon.GetNode().GetSessionManager();
   const auto session = co_await manager.FindResumableSession(old_session->GetResumeToken(), 0);
@@ -310,10 +310,12 @@ Task<> ClientConnection::ResumeMovedSession(Daemon& daemon) {
     co_return;
   }
   if (session == Fail(Status::kRetry)) {
+    // FollowSession asks again, so each of its rounds would add another endless chain.
+    if (is_redirected) co_return;
     const std::string redirect = manager.GetRedirectForResume(old_session->GetResumeToken());
     co_await SleepFor(client_scheduler_, 1ms);
     for (const auto& [node, address] : cluster_.GetScenario().node_options.client_addresses) {
-      if (address == redirect) SendResume(node);
+      if (address == redirect) SendResume(node, /*is_redirected=*/true);
     }
     co_return;
   }
@@ -335,6 +337,10 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
         call.acquisition->source_lease_end_time = lease_end_time;
     }
   }
+  const bool is_source_stopping =
+      daemon_->GetHistory().is_stopping || std::ranges::any_of(GetNewHosts(), [&](Daemon* host) {
+        return host != &daemon && host->GetHistory().is_stopping;
+      });
   daemon_ = &daemon;
   session_ = std::move(session);
   known_host_count_ = cluster_.GetSessionImporters(session_id_).size();
@@ -351,7 +357,9 @@ void ClientConnection::AdoptMovedSession(Daemon& daemon, sessions::SessionPointe
     if (is_listed) max_age = std::max(max_age, simulation_.GetTime() - call.start_time);
     const UnansweredRequest request{
         .age = max_age,
-        .has_interim_answer = call.acquisition && call.acquisition->queued_time != kNever};
+        .has_interim_answer = call.acquisition && call.acquisition->queued_time != kNever,
+        .is_blocking_lock = call.acquisition && call.acquisition->timeout != Duration::zero(),
+        .is_source_stopping = is_source_stopping};
     const bool is_withdrawn = is_listed && MayBeWithdrawn(request);
     if (std::exchange(call.is_started, false) && !is_withdrawn &&
         !session_->GetLocks().HasImportedRequest(sessions::RequestId{id})) {

@@ -21,6 +21,8 @@ class ClientConnection final : sessions::ClientLink {
 
   SessionHistory& GetHistory() { return history_; }
   bool IsLost() const;
+  // A dead node that resumes can still deliver an answer from before its death.
+  bool IsNodeDead() const { return daemon_->GetHistory().death_generation.has_value(); }
   std::uint64_t GetNextRequestId() const { return next_request_id_; }
 
   // Stores the times and the status in `acquisition`, unless that is null.
@@ -78,8 +80,8 @@ class ClientConnection final : sessions::ClientLink {
   // Asks its node and then all nodes, and follows their redirects, until one resumes the session
   // or reports its loss.
   Task<> FollowSession(Duration delay);
-  void SendResume(NodeId node);
-  Task<> ResumeMovedSession(Daemon& daemon);
+  void SendResume(NodeId node, bool is_redirected);
+  Task<> ResumeMovedSession(Daemon& daemon, bool is_redirected);
   void AdoptMovedSession(Daemon& daemon, sessions::SessionPointer session);
   void RecordLossDuringMove(Daemon& reporter);
   void RecordAnswer(Acquisition& acquisition, Status status);

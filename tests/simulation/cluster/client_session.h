@@ -59,7 +59,7 @@ class ClientSession {
   std::uint64_t GetFirstHandleId() const { return first_handle_id_; }  // Or zero.
 
   // Whether an injected error can have affected the session's handles.
-  bool MayHaveStorageError() { return cluster_.GetShareFaults().HasErrorSince(start_time_); }
+  bool MayHaveLostWrite() { return cluster_.GetShareFaults().HasWriteErrorSince(start_time_); }
 
   Task<> Start();
   Task<> LogOff();

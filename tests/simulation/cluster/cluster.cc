@@ -193,14 +193,15 @@ void Cluster::StartDaemon(NodeId node) {
 
 std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
   if (call.caller == Member{} || !hosts_.contains(call.caller.id)) return std::nullopt;
-  // A rename or deletion reports the failure of its intent, whose commit first creates the node's
-  // log if that has failed so far. The creation also opens and syncs the cluster directory.
+  // A rename or deletion reports the failure of its intent, whose commit first creates
+  // or reopens its log if that has failed. Both also open the cluster directory.
   const auto has_intent_log = [&] {
     const std::string prefix =
         fmt::format("{}.{:016x}.", call.caller.id, ToInteger(call.caller.incarnation));
     const auto directory = simulation_.GetVolume().FindInode(kIntentDirectory);
     return directory && std::ranges::any_of(directory->entries, [&](const auto& entry) {
-             return entry.first.starts_with(prefix) && !entry.second->synced_data.empty();
+             return entry.first.starts_with(prefix) && !entry.second->synced_data.empty() &&
+                    entry.second->open_count > 0;
            });
   };
   const auto record_intent_error = [&](std::optional<FileFault> fault) {
@@ -210,8 +211,10 @@ std::optional<FileFault> Cluster::HandleFileCall(const FileCall& call) {
     }
     return fault;
   };
-  if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call))
+  if (const auto fault = hosts_[call.caller.id].daemon->GetFenceFault(call)) {
+    if (call.path.starts_with(kShareDirectory)) share_faults_.RecordFailedCall(call);
     return record_intent_error(fault);
+  }
   hosts_[call.caller.id].daemon->RecordLeaseRead(call);
   if (call.operation == FileOperation::kLink) simulation_.Schedule({}, [this] { ReadViews(); });
   if (call.operation == FileOperation::kLink &&

@@ -8,6 +8,7 @@
 #include "cluster_log/cluster_log.h"
 #include "simulation/cluster/clone.h"
 #include "simulation/cluster/daemon.h"
+#include "simulation/cluster/fault.h"
 #include "simulation/cluster/scenario.h"
 #include "simulation/cluster/share_faults.h"
 #include "simulation/memory_replica.h"
@@ -71,6 +72,9 @@ class Cluster {
   void DelayRestart(NodeId node, Duration delay);
   void FailFenceAgentFor(Duration duration);
   bool IsFenceAgentFailing() const { return simulation_.GetTime() < fence_agent_repair_time_; }
+  // The history of the faults that can excuse a delay or a loss.
+  const std::vector<Fault>& GetFaults() const { return faults_; }
+  Fault& AddFault(Fault fault) { return faults_.emplace_back(std::move(fault)); }
   void SetFaultHooks(FaultHooks hooks) { hooks_ = std::move(hooks); }
 
   // Counts and logs an event of the simulator. `name` must have static storage duration.
@@ -104,6 +108,7 @@ class Cluster {
   spdlog::logger logger_;
   Counters counters_;
   FaultHooks hooks_;
+  std::vector<Fault> faults_;
   ShareFaults share_faults_{*this};
   std::vector<std::string> violations_;
   DescriptorTable descriptors_;

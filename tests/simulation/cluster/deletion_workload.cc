@@ -1,4 +1,4 @@
-#include <map>
+#include <set>
 
 #include "simulation/cluster/workload.h"
 
@@ -28,16 +28,20 @@ class DeletionWorkload final : public Workload {
     if (handle) std::ignore = co_await session.Close(*handle);
   }
 
-  Task<> CheckFinalState(ClientSession& /*session*/) override { co_return; }
+  Task<> CheckFinalState(ClientSession& /*session*/) override {
+    for (const std::size_t index : deleted_indexes_) {
+      if (simulation_.GetVolume().FindInode(GetStoragePath(GetPath(index))))
+        cluster_.ReportViolation("a deleted file is still stored: path=" + GetPath(index));
+    }
+    co_return;
+  }
 
  private:
   static std::string GetPath(std::size_t index) { return fmt::format("deleted/{}", index); }
 
   Task<> DeleteFile(ClientSession& session, std::size_t index) {
-    const auto file = simulation_.GetVolume().FindInode(GetStoragePath(GetPath(index)));
-    const std::uint64_t inode = file ? file->metadata.inode : 0;
     const Status status = co_await session.RemovePath(GetPath(index));
-    if (status == Status::kSuccess) deleted_inodes_.emplace(index, inode);
+    if (status == Status::kSuccess) deleted_indexes_.insert(index);
     if (index != next_index_) co_return;
     ++next_index_;
     is_created_ = false;
@@ -52,18 +56,13 @@ class DeletionWorkload final : public Workload {
   }
 
   Task<> CheckStat(sessions::SessionPointer session, std::size_t index) {
-    const auto deleted = deleted_inodes_.find(index);
-    const std::uint64_t deleted_inode = deleted != deleted_inodes_.end() ? deleted->second : 0;
+    const bool is_deleted = deleted_indexes_.contains(index);
     const std::string path = GetPath(index);
     const files::OpenOptions options;
     const auto snapshot = co_await session->GetOperations().CallOnTree(
         sessions::TreeId{ClientSession::kTreeId}, &files::FileService::TakeSnapshot, path, options);
-    // A power loss can undo an unlink whose inode number was reused. Unlike a real volume, the
-    // simulated one then renumbers that file, which makes it another file for the intent's replay.
-    if (snapshot && snapshot->handle.key.inode == deleted_inode &&
-        !cluster_.GetShareFaults().HasErrorSince({})) {
+    if (snapshot && is_deleted)
       cluster_.ReportViolation(fmt::format("a stat has found a deleted file: path={}", path));
-    }
   }
 
   Cluster& cluster_;
@@ -71,7 +70,7 @@ class DeletionWorkload final : public Workload {
   Random& random_;
   std::size_t next_index_ = 0;
   bool is_created_ = false;  // A client has begun to create the file with `next_index_`.
-  std::map<std::size_t, std::uint64_t> deleted_inodes_;  // By index.
+  std::set<std::size_t> deleted_indexes_;
 };
 
 }  // namespace

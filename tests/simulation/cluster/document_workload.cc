@@ -34,6 +34,10 @@ class DocumentWorkload final : public Workload {
   }
 
   Task<> CheckFinalState(ClientSession& session) override {
+    for (const std::string& path : removed_paths_) {
+      if (simulation_.GetVolume().FindInode(GetStoragePath(path)))
+        cluster_.ReportViolation("a renamed or deleted name has returned: path=" + path);
+    }
     co_await ReadDocument(session);
     const Duration start_time = simulation_.GetTime();
     co_await SaveDocument(session);
@@ -93,7 +97,8 @@ class DocumentWorkload final : public Workload {
     const bool is_renamed =
         co_await ReplaceDocument(content, session.RenamePath(temporary_path, kDocumentPath, true));
     if (!is_renamed && co_await session.RemovePath(temporary_path) != Status::kSuccess) co_return;
-    // A deletion is not confirmed as saved, so a power loss, which ends the session, may undo it.
+    removed_paths_.push_back(temporary_path);
+    // After a power loss, which ends the session, the name is stored until its intent's replay.
     const auto has_temporary_name = [&] {
       return !session.IsLost() && simulation_.GetVolume().FindInode(GetStoragePath(temporary_path));
     };
@@ -158,6 +163,7 @@ class DocumentWorkload final : public Workload {
   Cluster& cluster_;
   Simulation& simulation_;
   int save_count_ = 0;
+  std::vector<std::string> removed_paths_;  // By an acknowledged rename or deletion.
   std::array<PrivateDocument, kPrivateDocumentCount> private_documents_;
   std::size_t next_private_index_ = 0;
   std::map<std::string, Duration> confirmation_times_;  // Of each content's rename.

@@ -109,8 +109,9 @@ void FaultGenerator::Start(Duration duration) {
 }
 
 bool FaultGenerator::IsFaultActive() const {
-  return std::ranges::any_of(
-      faults_, [this](const Fault& fault) { return fault.end_time >= simulation_.GetTime(); });
+  return std::ranges::any_of(cluster_.GetFaults(), [this](const Fault& fault) {
+    return fault.end_time >= simulation_.GetTime();
+  });
 }
 
 void FaultGenerator::ScheduleFault(Duration max_delay) {
@@ -131,10 +132,11 @@ Fault& FaultGenerator::AddFault(std::string_view counter, Fault::Severity severi
     cluster_.GetLogger().info("{} ends: node={}", counter, node);
   });
   const Duration now = simulation_.GetTime();
-  return faults_.emplace_back(Fault{.severity = severity,
-                                    .target_nodes = {target.GetId()},
-                                    .start_time = now,
-                                    .end_time = now + duration});
+  return cluster_.AddFault({.name = counter,
+                            .severity = severity,
+                            .target_nodes = {target.GetId()},
+                            .start_time = now,
+                            .end_time = now + duration});
 }
 
 // Half of the outages end near the timeouts of failure detection, where they race with eviction.
@@ -254,8 +256,7 @@ void FaultGenerator::PauseProcess(Daemon& target, Fault::Severity severity, Dura
   if (cluster_.GetScenario().is_fence_agent_inert && process.GetStorage().GetWriteCount() > 0) {
     return;
   }
-  AddFault(severity == kTolerated ? "fault.short_pause" : "fault.long_pause", severity, target,
-           duration);
+  AddFault(severity == kTolerated ? kShortPause : "fault.long_pause", severity, target, duration);
   process.Pause();
   // Only a fence stops the writes of a node whose clocks omit its pause.
   const Scenario& scenario = cluster_.GetScenario();
@@ -282,7 +283,6 @@ void FaultGenerator::HangEventLoop(Daemon& target) {
 void FaultGenerator::PartitionNetwork(Daemon& target) {
   const Duration duration = DrawOutageDuration();
   Fault& fault = AddFault("fault.partition", kDisruptive, target, duration);
-  fault.can_block_recovery = true;
   Network& network = simulation_.GetNetwork();
   for (const Link& link : DrawPartition(random_, cluster_.GetNodeIds(), target.GetId())) {
     cluster_.GetLogger().info("link cut: {} -> {}", link.first, link.second);
@@ -299,7 +299,6 @@ void FaultGenerator::HoldMessages(Daemon& target) {
   const Duration duration = random_.DrawDuration(10ms, 2s);
   Fault& fault = AddFault("fault.held_link", kTolerated, target, duration);
   fault.target_nodes = cluster_.GetNodeIds();
-  fault.can_block_recovery = true;
   Network& network = simulation_.GetNetwork();
   network.HoldLink(link.first, link.second);
   simulation_.Schedule(duration,
@@ -308,7 +307,7 @@ void FaultGenerator::HoldMessages(Daemon& target) {
 
 void FaultGenerator::StallNodeStorage(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  AddFault("fault.node_storage_stall", kDisruptive, target, duration).can_block_recovery = true;
+  AddFault("fault.node_storage_stall", kDisruptive, target, duration).violates_assumption = true;
   simulation_.Schedule(duration, [this, stall = simulation_.StallStorage(target.GetId())] {
     simulation_.EndStall(stall);
   });
@@ -316,16 +315,16 @@ void FaultGenerator::StallNodeStorage(Daemon& target) {
 
 void FaultGenerator::StallAllStorage(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  Fault& fault = AddFault("fault.total_storage_stall", kTolerated, target, duration);
+  Fault& fault = AddFault(kTotalStorageStall, kTolerated, target, duration);
   fault.target_nodes = cluster_.GetNodeIds();
-  fault.can_block_recovery = true;
+  fault.violates_assumption = true;
   simulation_.Schedule(duration,
                        [this, stall = simulation_.StallStorage()] { simulation_.EndStall(stall); });
 }
 
 void FaultGenerator::FailLogCalls(Daemon& target) {
   Fault& fault = AddFault("fault.log_errors", kDisruptive, target, DrawOutageDuration());
-  fault.can_block_recovery = true;
+  fault.violates_assumption = true;
   log_error_end_times_[target.GetId()] = fault.end_time;
 }
 
@@ -351,7 +350,7 @@ void FaultGenerator::StepWallClock(Daemon& target) {
 
 void FaultGenerator::FailFenceAgent(Daemon& target) {
   const Duration duration = DrawOutageDuration();
-  AddFault("fault.fence_agent_failure", kTolerated, target, duration).can_block_recovery = true;
+  AddFault("fault.fence_agent_failure", kTolerated, target, duration).violates_assumption = true;
   cluster_.FailFenceAgentFor(duration);
   PauseBeyondLease(target);
 }

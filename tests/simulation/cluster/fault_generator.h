@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "simulation/cluster/cluster.h"
-#include "simulation/cluster/fault_history.h"
 
 namespace godwit::simulation {
 
@@ -17,7 +16,6 @@ class FaultGenerator {
   // Injects faults from now until `duration` has passed. Each one ends by itself.
   void Start(Duration duration);
 
-  std::span<const Fault> GetFaults() const { return faults_; }
   bool IsFaultActive() const;
 
  private:
@@ -62,7 +60,6 @@ class FaultGenerator {
   Simulation& simulation_;
   Random& random_;
   std::vector<Injector> injectors_;
-  std::vector<Fault> faults_;
   Duration end_time_{};
   std::string_view trigger_counter_;                // The next node to increment it fails.
   bool is_trigger_target_a_peer_ = false;           // Another node fails instead.

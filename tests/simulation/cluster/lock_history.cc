@@ -14,7 +14,7 @@ using Type = Acquisition::Type;
 using FileHistory = std::span<const Acquisition* const>;
 
 // Requests that reached no data master are ordered by clocks that agree to within this.
-constexpr Duration kArrivalOrderTolerance = 100ms;
+constexpr Duration kArrivalOrderTolerance = 50ms;
 // Two round trips at the highest latency: to the master's witness, and to a blocker's origin.
 constexpr Duration kMaxRefusalDelay = 100ms;
 

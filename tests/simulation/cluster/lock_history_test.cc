@@ -175,6 +175,18 @@ TEST_F(LockHistoryTest, DetectsUnansweredWaiterOvertakenUnlessItsLinkWasBlocked)
   ExpectViolation("overtook a waiter");
 }
 
+TEST_F(LockHistoryTest, OrdersRequestsThatWaitForARecoveryToWithin50Ms) {
+  Acquisition& waiter = AddRequest(kExclusiveLock, 1s);
+  waiter.answer_time = 10s;
+  Acquisition& request = AddRequest(kExclusiveLock, 1s + 50ms);
+  request.release_request_time = 5s;
+  waiter.timeout = request.timeout = kNever;
+  waiter.answer_generation = request.answer_generation = Generation{1};
+  ExpectValid();
+  request.request_time += 1ms;
+  ExpectViolation("overtook a waiter");
+}
+
 TEST_F(LockHistoryTest, DetectsClosedWaiterOvertakenUnlessItCouldDeadlock) {
   Acquisition& own_lock = AddRequest(kExclusiveLock, 0s);
   own_lock.offset = 2;
@@ -240,6 +252,8 @@ TEST_F(LockHistoryTest, DetectsRepeatedFencingToken) {
 TEST(WithdrawalRuleTest, NeedsALongWaitAndNoInterimAnswer) {
   EXPECT_TRUE(MayBeWithdrawn({.age = 100ms}));
   EXPECT_FALSE(MayBeWithdrawn({.age = 99ms}));
+  EXPECT_FALSE(MayBeWithdrawn({.age = 1s, .is_blocking_lock = true}));
+  EXPECT_TRUE(MayBeWithdrawn({.age = 1s, .is_blocking_lock = true, .is_source_stopping = true}));
   EXPECT_FALSE(MayBeWithdrawn({.age = 1s, .has_interim_answer = true}));
 }
 

@@ -76,7 +76,9 @@ class NameWorkload final : public Workload {
     const auto content = co_await session.Read(*handle, offset, kTagSize);
     CheckNamesAreUnique();
     if (!session.IsLost()) {
-      if (is_written && content != tag && !session.MayHaveStorageError()) {
+      // ClientSession requires a cause for a storage error.
+      const bool has_failed = !content && IsStorageError(content.error());
+      if (is_written && content != tag && !has_failed && !session.MayHaveLostWrite()) {
         cluster_.ReportViolation(
             fmt::format("a handle does not read its own write: offset={} content={:?}", offset,
                         content.value_or("")));
@@ -86,7 +88,7 @@ class NameWorkload final : public Workload {
           cluster_.GetSimulation().GetVolume().FindInode(GetStoragePath(".godwit:links"));
       const std::uint64_t file_id = handle->open->file_id;
       const bool is_replaced = share == kAllAccess && hidden && HasName(*hidden, file_id);
-      if (!is_replaced &&
+      if (!is_replaced && !session.GetConnection().IsNodeDead() &&
           (!HasName(*directory_, file_id) || GetDirectoryPath() != directory_path)) {
         cluster_.ReportViolation(
             fmt::format("an open file was unlinked, or its directory renamed: file={}", file_id));

@@ -77,13 +77,19 @@ class PartWorkload final : public Workload {
     if (!handle) co_return;
     do {
       const std::string content = FindInode(part)->data;
+      const std::size_t loss_count = FindInode(part)->losses.size();
       const std::uint64_t offset = random_.DrawBelow(kMaxSize);
       const auto length = static_cast<std::uint32_t>(1 + random_.DrawBelow(kMaxSize));
       auto data = co_await session.Read(*handle, offset, length);
       if (data == Fail(Status::kEndOfFile)) data = "";
-      const std::string expected = content.substr(std::min(offset, content.size()), length);
-      if (data && *data != expected && part.direct_change_time < open_time &&
-          !cluster_.GetShareFaults().HasErrorSince({})) {
+      const auto get_range = [&](const std::string& file) {
+        return file.substr(std::min(offset, file.size()), length);
+      };
+      // A failed sync during the read restores the synced data.
+      const bool is_reverted =
+          FindInode(part)->losses.size() > loss_count && data == get_range(FindInode(part)->data);
+      const std::string expected = get_range(content);
+      if (data && *data != expected && !is_reverted && part.direct_change_time < open_time) {
         cluster_.ReportViolation(
             fmt::format("a part has outdated data: path={} offset={} actual={:?} expected={:?}",
                         part.path, offset, *data, expected));

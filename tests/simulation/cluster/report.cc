@@ -14,6 +14,7 @@ constexpr std::string_view kRequiredCounters[] = {
     "client.lost_during_move",
     "client.outlived_source",
     "client.required_persistence",
+    "client.required_with_all_copies",
     "durable.adopted",
     "durable.guard_copies",
     "durable.guard_withdrawals",

@@ -2,6 +2,7 @@
 
 #include "simulation/cluster/clients.h"
 #include "simulation/cluster/fault_generator.h"
+#include "simulation/cluster/fault_history.h"
 #include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {
@@ -54,9 +55,9 @@ class Run {
 
   RunResult Execute() {
     RunPhases();
-    CheckEvictionCauses(cluster_, faults_.GetFaults());
+    CheckEvictionCauses(cluster_);
     const auto has_fault = [this](Duration start_time, Duration end_time) {
-      return CanFaultDelayMessage(faults_.GetFaults(), start_time, end_time);
+      return CanFaultDelayMessage(cluster_, start_time, end_time);
     };
     for (std::string& violation : clients_.CheckHistory(has_fault)) {
       cluster_.ReportViolation(std::move(violation));
@@ -110,7 +111,7 @@ class Run {
       }
       if (NeedsAdministrator()) cluster_.ConfirmDeaths();
       clients_.RecordHealthyPeriod(last_unhealthy_time_);
-      CheckReleaseDeadlines(cluster_, faults_.GetFaults());
+      CheckReleaseDeadlines(cluster_);
     }
     return cluster_.GetViolations().empty();
   }

@@ -5,6 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/cluster/fault_history.h"
+
 namespace godwit::simulation {
 namespace {
 
@@ -33,6 +35,58 @@ TEST(RunTest, ConnectionsMoveWithTheirLeasesAndLocksUnderFaults) {
        {"client.moved_connection", "handover.aborted", "handover.destination_lost"}) {
     EXPECT_GT(counts[name], 0) << name;
   }
+}
+
+// The tests record faults without injecting them.
+class FaultHistoryTest : public testing::Test {
+ protected:
+  using enum Fault::Severity;
+
+  static Scenario CreateScenario() {
+    Scenario scenario;
+    node::Options& options = scenario.node_options;
+    options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
+    options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}};
+    options.membership.fencing_method = membership::FencingMethod::kCommand;
+    options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
+    scenario.max_network_latency = scenario.max_storage_latency = 500us;
+    return scenario;
+  }
+
+  // Halts node 0 at the time 10 s, and returns 16 s later. No fence succeeds.
+  FaultHistoryTest() {
+    simulation_.RunFor(10s);
+    cluster_.FailFenceAgentFor(60s);
+    cluster_.DelayRestart(NodeId{0}, 60s);
+    cluster_.GetRunningDaemons().front()->Halt();
+    simulation_.RunFor(16s);
+  }
+
+  bool HasViolation(void (*check_rule)(Cluster&)) {
+    const std::size_t count = cluster_.GetViolations().size();
+    check_rule(cluster_);
+    return cluster_.GetViolations().size() > count;
+  }
+
+  Simulation simulation_;
+  Cluster cluster_{simulation_, CreateScenario()};
+};
+
+TEST_F(FaultHistoryTest, OnlyAViolatedAssumptionExcusesALateRelease) {
+  cluster_.AddFault({"partition", kDisruptive, false, cluster_.GetNodeIds(), 9s, 30s});
+  cluster_.AddFault({kShortPause, kTolerated, false, {NodeId{1}, NodeId{2}}, 20s, 21s});
+  EXPECT_TRUE(HasViolation(CheckReleaseDeadlines));
+  cluster_.AddFault({"stall", kDisruptive, true, {NodeId{1}}, 12s, 13s});
+  EXPECT_FALSE(HasViolation(CheckReleaseDeadlines));
+}
+
+TEST_F(FaultHistoryTest, OnlyARecentFaultOfItsOwnNodeExcusesAnEviction) {
+  cluster_.AddFault({"partition", kDisruptive, false, {NodeId{0}}, 3s, 5s});
+  cluster_.AddFault({kShortPause, kTolerated, false, {NodeId{0}}, 8s, 10s});
+  cluster_.AddFault({"kill", kFailure, false, {NodeId{1}}, 9s, 9s});
+  EXPECT_TRUE(HasViolation(CheckEvictionCauses));
+  cluster_.AddFault({kShortPause, kTolerated, false, {NodeId{0}}, 6s, 8s});
+  EXPECT_FALSE(HasViolation(CheckEvictionCauses));
 }
 
 }  // namespace

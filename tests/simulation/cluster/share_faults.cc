@@ -1,5 +1,7 @@
 #include "simulation/cluster/share_faults.h"
 
+#include <array>
+
 #include <absl/strings/ascii.h>
 
 #include "simulation/cluster/cluster.h"
@@ -19,6 +21,7 @@ ShareFaults::ShareFaults(Cluster& cluster)
 
 std::optional<FileFault> ShareFaults::DrawFault(const FileCall& call) {
   const std::optional<FileFault> fault = DrawError(call);
+  if (fault) RecordFailedCall(call);
   const bool is_removal =
       call.operation == FileOperation::kUnlink || call.operation == FileOperation::kRemoveDirectory;
   if (is_removal && (!fault || fault->is_applied || fault->is_retransmitted))
@@ -65,12 +68,29 @@ void ShareFaults::RecordError(std::string_view counter, NodeId node) {
   last_error_time_ = simulation_.GetTime();
 }
 
+void ShareFaults::RecordFailedCall(const FileCall& call) {
+  using enum FileOperation;
+  if (std::ranges::count(std::array{kWrite, kTruncate, kSync, kClose}, call.operation) > 0)
+    write_error_times_[absl::AsciiStrToLower(std::string(call.path))] = simulation_.GetTime();
+}
+
+bool ShareFaults::HasWriteErrorSince(Duration time) const {
+  return std::ranges::any_of(write_error_times_,
+                             [time](const auto& entry) { return entry.second >= time; });
+}
+
+bool ShareFaults::HasWriteErrorSince(Duration time, std::string_view path) const {
+  const auto entry = write_error_times_.find(absl::AsciiStrToLower(std::string(path)));
+  return entry != write_error_times_.end() && entry->second >= time;
+}
+
 void ShareFaults::ScheduleWritebackFailure(const FileCall& write) {
   const Duration delay = random_.DrawDuration({}, 2 * cluster_.GetScenario().max_storage_latency);
   simulation_.Schedule(delay, [this, node = write.caller.id, path = std::string(write.path)] {
     Volume& volume = simulation_.GetVolume();
     if (!volume.FindInode(path)) return;
     RecordError("fault.failed_writeback", node);
+    RecordFailedCall({.operation = FileOperation::kWrite, .path = path});
     volume.LoseUnsyncedWrites(path, std::errc::io_error,
                               random_.DrawOneOf({LossReport::kSync, LossReport::kClose}));
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -31,6 +32,12 @@ class ShareFaults {
   void RecordError(std::string_view counter, NodeId node);
   bool HasErrorSince(Duration time) const { return last_error_time_ >= time; }
 
+  // These concern the errors that report a lost write: those of a write, truncation, sync or close,
+  // and failed writebacks. A path can have any letter case.
+  void RecordFailedCall(const FileCall& call);
+  bool HasWriteErrorSince(Duration time) const;
+  bool HasWriteErrorSince(Duration time, std::string_view path) const;
+
  private:
   enum class Type : std::uint8_t {
     kFailure,         // Before or after the call takes effect.
@@ -50,6 +57,7 @@ class ShareFaults {
   Duration end_time_{};
   Duration last_error_time_ = Duration::min();
   std::set<std::pair<std::string, Duration>> removals_;  // With paths in lowercase.
+  std::map<std::string, Duration> write_error_times_;    // The latest, by such a path.
 };
 
 }  // namespace godwit::simulation

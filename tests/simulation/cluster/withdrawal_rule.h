@@ -10,6 +10,8 @@ namespace godwit::simulation {
 struct UnansweredRequest {
   Duration age{};  // Of this request, or of an earlier one that the move has withdrawn.
   bool has_interim_answer = false;
+  bool is_blocking_lock = false;
+  bool is_source_stopping = false;
 };
 
 // Returns true if one of `nodes` has been evicted, and was not yet dead in `generation`.
@@ -22,9 +24,11 @@ inline bool HasUnfencedNodeSince(Generation generation,
 }
 
 // Returns true if a move may have withdrawn `request`, which then starts again at the destination.
-// That requires a long wait. A request with an interim answer must keep its position instead.
+// That requires a long wait. A request with an interim answer must keep its position instead, and
+// only a stop may cost another blocking lock request its order of arrival.
 inline bool MayBeWithdrawn(const UnansweredRequest& request) {
-  return !request.has_interim_answer && request.age >= 100ms;
+  return !request.has_interim_answer && request.age >= 100ms &&
+         (!request.is_blocking_lock || request.is_source_stopping);
 }
 
 // Returns true if `source` may answer kUnexpectedIoError to a deletion that it began in

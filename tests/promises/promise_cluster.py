@@ -541,7 +541,9 @@ class FaultInjector:
 
     def start_drain(self, node, observer):
         self.cluster.record_fault("drain", smb_nodes=[node], is_forced=True, is_handover=True)
-        thread = threading.Thread(target=self.cluster.drain_by_force, args=(observer, node))
+        thread = threading.Thread(
+            target=self.cluster.run_cli, args=(observer, "node", "drain", node.id, "--force")
+        )
         thread.start()
         return thread
 

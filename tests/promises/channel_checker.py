@@ -5,27 +5,12 @@ import copy
 from continuity_checker import change_each
 from promise_checker import RELEASE_DEADLINE, Report
 
-# A connection is frozen for at most this long before its move is logged or abandoned.
-MAX_FREEZE_DURATION = 5
 # (rule, name of an event, an example of a forbidden value)
 EVENT_MUTATIONS = [
     ("nonce_repeated", "repeated nonce", b""),
     ("response_without_request", "response without a request", b""),
     ("late_write_accepted", "late write", "SUCCESS"),
     ("binding_refused", "refused binding", "status=0xc0000203")]
-
-
-def mark_losses_in_moves(sessions, cluster):
-    """docs/internals/smb.md lets the loss of a channel end its session while a move has frozen it.
-    Sets `has_lost_channel_in_move` if a session ended soon after such a loss."""
-    move_times = [time for time, _, _ in cluster.list_log_events(r".*(SMB connections)")]
-    # A node that is killed in a move does not log it.
-    move_times += [fault.start for fault in cluster.faults if "handover" in fault.name]
-    for session in (each for each in sessions if each.uses_public_address):
-        session.has_lost_channel_in_move = session.lost and any(
-            name == "lost channel" and session.lost < time + MAX_FREEZE_DURATION
-            and any(time - 1 < move_time < session.lost + 1 for move_time in move_times)
-            for time, name, _ in session.events)
 
 
 def check_events(session, report):

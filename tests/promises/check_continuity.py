@@ -359,8 +359,6 @@ def record_history(arguments, directory):
                 not any(fault.start <= move_time <= fault.end + 1 for fault in cluster.faults)
                 for move_time, _, _ in cluster.list_log_events("(handed SMB connections) over")))
         cluster.record_log_events().assign_hosts(load.sessions)
-        if arguments.channels:
-            channel_checker.mark_losses_in_moves(load.sessions, cluster)
         failures += list_unplanned_exits(cluster)
     (directory / "run.pickle").write_bytes(pickle.dumps((cluster.faults, stored_files, failures)))
     (directory / "0.history").write_bytes(pickle.dumps((load.sessions, load.operations)))

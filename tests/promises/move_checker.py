@@ -95,8 +95,6 @@ def check_sessions(sessions, faults, report):
             return
         if has_failed_host(session, faults):
             report.counts["SMB sessions lost in a failure"] += 1
-        elif getattr(session, "has_lost_channel_in_move", False):
-            report.counts["SMB sessions that lost a channel during a move, and ended"] += 1
         else:
             report.add_violation("session_lost_in_move", vars(session))
 

@@ -31,7 +31,7 @@ Task<std::optional<Status>> CloseDisconnectedHandle(const Environment& environme
   WriteAuditLine(environment, message, durability.user_name(), "none",
                  fmt::format("handle={} path={:?}", ToInteger(id),
                              durability.share() + "/" + durability.path()));
-  sessions.GetDurableService().GetTable().DiscardWithCause(id, "durable.lost.administrator");
+  sessions.GetDurableService().GetTable().Discard(id, records::HandleEnd::kAdministrator);
   while (handle->handle != nullptr) co_await SleepFor(environment.scheduler, 10ms);
   co_return Status::kSuccess;
 }

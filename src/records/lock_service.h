@@ -191,6 +191,7 @@ class LockService {
   LeaseTable& GetLeases() { return leases_; }
   OrphanGuards& GetOrphanGuards() const { return guards_; }
   BackupBypass& GetBackupBypass() const { return bypass_; }
+  LinkPropagator& GetLinkPropagator() { return links_; }
   LeaseBreaker& GetLeaseBreaker() { return breaker_; }
 
   // Waits for the name lock `key`, from MakeNameKey.

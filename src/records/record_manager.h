@@ -47,7 +47,7 @@ class RecordManager {
   // Every master has recovered in this epoch.
   void HandleCommit();
 
-  Time GetTime() const { return environment_.scheduler.GetTime(); }
+  const Environment& GetEnvironment() const { return environment_; }
   const BucketMap& GetBuckets() const { return buckets_; }
   BackupBypass& GetBackupBypass() { return bypass_; }
   BoundTable& GetBounds() { return bounds_; }

@@ -271,6 +271,7 @@ Task<Result<OpenedFile>> DurableOpener::ReplayCreate(TreeId tree_id,
     handle = handles_.GetEntry(*known_id).durable;
     if (const Status status = check_lease(*handle); status != Status::kSuccess)
       co_return Fail(status);
+    if (handle->is_opening) co_return Fail(Status::kRetry);
     const auto info = co_await operations_.CallOnHandle(*known_id, &files::FileService::QueryInfo);
     if (!info || !handles_.Contains(*known_id)) co_return Fail(Status::kRetry);
     file = OpenedFile{.handle_id = *known_id,
@@ -324,7 +325,7 @@ Task<Result<OpenedFile>> DurableOpener::ConnectHandle(TreeId tree_id, AcquiredHa
           *tree == acquired.tree ? acquired.path_access : files::AccessMask::kNone);
       if (!checked) status = checked.error();
       if (checked && *checked) info = **checked;
-      handle->is_discarded |= status == Status::kAccessDenied;
+      if (status == Status::kAccessDenied) handle->MarkDiscarded(HandleEnd::kAccess);
     }
     // See HandleCloser::CloseOrphanedHandles.
     if (status == Status::kSuccess && handle->durability.has_provisional_deletion()) {

@@ -75,12 +75,10 @@ Task<Result<files::ListPage>> FileOperations::ListDirectory(HandleId handle_id,
   co_return co_await CallOnHandle(handle_id, &FileService::List, options);
 }
 
-Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id,
-                                                                  std::string_view next_path) {
+Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handle_id) {
   HandleTable::Entry* entry = &handles_.GetEntry(handle_id);
   ++entry->tree_lookup_count;
   const TreeId tree_id = entry->tree_id;
-  if (!next_path.empty()) co_await durable_table_.StorePaths(*entry->handle->claim, next_path);
   auto tree = co_await trees_.Find(tree_id);
   entry = handles_.FindEntry(handle_id);
   if (entry != nullptr) --entry->tree_lookup_count;
@@ -91,8 +89,7 @@ Task<Result<files::TreePointer>> FileOperations::FindTreeOfHandle(HandleId handl
 Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   const auto tree_id = handles_.FindTreeId(handle_id);
   if (!tree_id) co_return Status::kFileClosed;
-  const auto tree =
-      co_await FindTreeOfHandle(handle_id, name.is_link ? std::string_view() : name.path);
+  const auto tree = co_await FindTreeOfHandle(handle_id);
   if (!tree) co_return tree.error();
   audit::Event event = auditor_.MakeEvent(name.is_link ? "link" : "rename", handle_id, name.path);
   auto method = name.is_link ? &FileService::CreateHardLink : &FileService::Rename;
@@ -127,10 +124,6 @@ Task<Status> FileOperations::AddName(HandleId handle_id, NewName name) {
   if (is_deleted_on_close && !name.is_link) deletion = describe_new_name("delete", "on close");
   const Status reported_status = auditor_.RecordChange(std::move(event), status);
   if (deletion) std::ignore = auditor_.RecordChange(*std::move(deletion), status);
-  // Other handles of the file can be durable, although this one is not.
-  if (const files::Handle* handle = handles_.Find(handle_id);
-      handle != nullptr && !IsWithdrawn(status))
-    co_await durable_table_.StorePaths(*handle->claim, /*next_path=*/{});
   co_return reported_status;
 }
 

@@ -139,9 +139,8 @@ class FileOperations {
                : Change::kNone;
   }
 
-  // Requires: the handle is open. Unless `next_path` is empty, it also gives that to the backups.
-  Task<Result<files::TreePointer>> FindTreeOfHandle(HandleId handle_id,
-                                                    std::string_view next_path = {});
+  // Requires: the handle is open.
+  Task<Result<files::TreePointer>> FindTreeOfHandle(HandleId handle_id);
   Task<Status> RunAuditedChange(HandleId handle_id, Change kind, bool may_change_nothing,
                                 Task<Status> change);
   // Updates the handle's backup before it returns.

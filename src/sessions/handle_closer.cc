@@ -71,7 +71,7 @@ Task<Status> CloseHandles(Scheduler& scheduler, files::FileService& files, Durab
     ++running_count;
     if (closing.durable) {
       co_await table.GetBackups().Withdraw(closing.durable);
-      table.Remove(*closing.durable);
+      table.Remove(*closing.durable, closing.durable->end_cause);
     }
     const Status status = co_await files.Close(*closing.handle, interruption);
     if (closing.deletion) closing.deletion->reset();
@@ -138,7 +138,7 @@ Task<Status> HandleCloser::Close(HandleId handle_id, bool is_withdrawable) {
   }
   if (!handles_.Contains(handle_id)) co_return Status::kFileClosed;
   if (const DurableHandlePointer durable = handles_.GetEntry(handle_id).durable)
-    durable_table_.Remove(*durable);
+    durable_table_.Remove(*durable, HandleEnd::kClosed);
   const TreeId tree_id = handles_.GetEntry(handle_id).tree_id;
   const std::uint32_t lock_count = handles_.GetEntry(handle_id).lock_count;
   ShareStatistics::Operation operation = trees_.StartOperation(tree_id);
@@ -176,7 +176,7 @@ Task<Status> HandleCloser::ForceClose(HandleId handle_id) {
     if (!session_.has_moved && handles_.Find(handle_id) == nullptr) co_return Status::kSuccess;
   }
   if (auto* const entry = handles_.FindEntry(handle_id); entry != nullptr && entry->durable) {
-    entry->durable->is_discarded = true;
+    entry->durable->MarkDiscarded(HandleEnd::kAdministrator);
     co_await durable_table_.GetBackups().Withdraw(entry->durable);
   }
   // The lease ends with its last handle, and the client has not asked for that.
@@ -220,6 +220,8 @@ Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids
                                                 OperationTracker::Group tree) {
   std::optional<OperationTracker::Scope> close(std::in_place, closes_, tree);
   const bool has_locks = handles_.GetLockCount() > 0;
+  HandleEnd end_cause = session_.is_force_closed ? HandleEnd::kAdministrator : HandleEnd::kClosed;
+  if (durable_handles == DurableHandles::kKeep) end_cause = HandleEnd::kDisconnection;
   std::vector<DurableHandlePointer> kept_handles;
   std::vector<ClosingHandle> handles;
   handles.reserve(handle_ids.size());
@@ -234,7 +236,7 @@ Task<Status> HandleCloser::CloseOrphanedHandles(std::vector<HandleId> handle_ids
       handles_.Remove(handle_id);
       kept_handles.push_back(std::move(durable));
     } else {
-      if (durable) durable->is_discarded = true;
+      if (durable) durable->MarkDiscarded(end_cause);
       files::Handle& handle = handles_.Remove(handle_id);
       handles.push_back({&handle, std::move(durable), TrackDeletion(files_, handle)});
     }

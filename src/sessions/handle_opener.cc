@@ -145,16 +145,17 @@ Task<Result<OpenedFile>> HandleOpener::Open(TreeId tree_id, std::string_view pat
     }
   }
   records::LeaseTable& leases = files_.GetLockService().GetLeases();
-  if (opened && options.lease != nullptr &&
-      records::MayGainWriteCaching(leases, *opened->handle->claim, *options.lease)) {
-    co_await durable_table_.WithdrawBackups(*leases.FindHandle(*options.lease->key));
-  }
   records::LeaseRequest lease = options.lease != nullptr ? *options.lease : records::LeaseRequest();
   std::uint32_t grant_id = files::kInvalidGrantId;
   if (opened && lease.is_key_of_inode)
     grant_id = co_await files_.GetCacheOwners().PrepareGrant(*opened, lease);
   // Nothing revokes this deletion, and the close can happen on another node, without a client.
   if (opened && deletion) auditor_.RecordEvent(*std::move(deletion));
+  if (opened && options.lease != nullptr &&
+      records::MayGainWriteCaching(leases, *opened->handle->claim, lease)) {
+    lease.file_size = opened->info.size;
+    co_await durable_table_.PrepareWriteCaching(*opened->handle->claim, lease);
+  }
   if (!lease_.CanAnswerAtOnce()) co_await lease_.WaitUntilValid();
 
   const bool is_connected = trees_.Contains(tree_id);

@@ -39,22 +39,49 @@ bool CanAnnounce(const DurableHandle& handle, const LockChange& change) {
 
 // Returns true if `handle.answered_locks` has each instance of `lock` that its claim has.
 bool IsLockRecorded(const DurableHandle& handle, locking::RangeLock lock) {
-  return std::ranges::count(*handle.answered_locks, lock) >=
-         std::ranges::count(handle.ListLocks(), lock);
+  return handle.answered_locks->count(lock) >= handle.ListLocks().count(lock);
+}
+
+// Follows each request. `lock_count` is the session's count for the handle, if it has that. Returns
+// false if `handle.answered_locks` may have changed by more than `request`.
+bool UpdateAnsweredLocks(DurableHandle& handle, const LockChange& request, bool has_succeeded,
+                         bool is_imported, std::optional<std::size_t> lock_count) {
+  std::optional<LockSet>& locks = handle.answered_locks;
+  const bool is_last = --handle.unsequenced_request_count == 0;
+  const bool is_partial = !has_succeeded && request.IsUnlock();
+  if (!locks || handle.claim == nullptr ||
+      (is_last && (is_partial || locks->size() <= kMaxResentLockCount))) {
+    locks.reset();
+    return false;
+  }
+  if (is_partial) {
+    // It can have released some of its ranges.
+    const LockSet held_locks = handle.ListLocks();
+    absl::erase_if(*locks, [&](locking::RangeLock lock) { return !held_locks.contains(lock); });
+    return false;
+  }
+  // The grant of an imported request can precede the copy of the claim's locks.
+  if (has_succeeded &&
+      (!is_imported || !IsLockRecorded(handle, GetRangeLock(request.elements.front())))) {
+    request.ApplyTo(*locks);
+  }
+  if (is_last && (locks->size() != lock_count || handle.HasTooManyLocks())) locks.reset();
+  return locks && !is_imported;
 }
 
 Task<Result<Version>> RunWithBackup(Scheduler& scheduler, BackupSender& backups,
-                                    DurableHandlePointer handle, Task<Result<Version>> change) {
+                                    DurableHandlePointer handle, LockChange request,
+                                    Task<Result<Version>> change) {
   // The backup of a persistent handle has no lock that another client can have.
   if (handle->durability.is_persistent()) {
-    co_await backups.Synchronize(handle);
+    co_await backups.SynchronizeLocks(handle, request);
     co_return co_await std::move(change);
   }
   std::vector<Task<Result<Version>>> tasks;
   tasks.push_back([](Task<> update) -> Task<Result<Version>> {
     co_await std::move(update);
     co_return Version{};
-  }(backups.Synchronize(handle)));
+  }(backups.SynchronizeLocks(handle, request)));
   tasks.push_back(std::move(change));
   co_return (co_await RunConcurrently(scheduler, std::move(tasks))).back();
 }
@@ -211,34 +238,29 @@ Task<Result<Version>> LockRequests::ChangeDurableLocks(DurableHandlePointer hand
   BackupSender& backups = durable_table_.GetBackups();
   const LockChange request{elements, sequence};
   ++handle->running_lock_request_count;
-  if (handle->unsequenced_request_count == 0 && !handle->HasTooManyLocks())
+  if (handle->unsequenced_request_count == 0 && !handle->answered_locks &&
+      !handle->HasTooManyLocks())
     handle->answered_locks = handle->ListLocks();
   ++handle->unsequenced_request_count;
   const bool is_announced = CanAnnounce(*handle, request);
   if (is_announced) handle->announced_changes.push_back(&request);
   const Result<Version> version =
       co_await (is_announced ? RunWithBackup(session_.environment.scheduler, backups, handle,
-                                             std::move(change))
+                                             request, std::move(change))
                              : std::move(change));
   std::erase(handle->announced_changes, &request);
-  if (--handle->unsequenced_request_count == 0 || handle->claim == nullptr) {
-    handle->answered_locks.reset();
-  } else if (handle->answered_locks && version) {
-    // The grant of an imported request can precede the copy of the claim's locks.
-    if (!is_imported || !IsLockRecorded(*handle, GetRangeLock(elements.front())))
-      request.ApplyTo(*handle->answered_locks);
-  } else if (handle->answered_locks && request.IsUnlock()) {
-    // It can have released some of its ranges.
-    const std::vector<locking::RangeLock> locks = handle->ListLocks();
-    std::erase_if(*handle->answered_locks,
-                  [&](locking::RangeLock lock) { return std::ranges::count(locks, lock) == 0; });
-  }
+  const HandleTable::Entry* const entry = handles_.FindEntry(handle->id);
+  const bool is_only_change =
+      UpdateAnsweredLocks(*handle, request, version.has_value(), is_imported,
+                          entry != nullptr ? std::optional(entry->lock_count) : std::nullopt);
   if (has_sequence && version) sequences[sequence.index] = sequence.number;
   // Numbers wrap around, so an erased one in a backup would make a later request pass for a replay.
   const bool is_outdated =
       is_announced ? !version : has_erased_sequence || version != Fail(Status::kLockNotGranted);
   if (is_outdated && (handle->HasBackup() || handle->durability.is_persistent())) {
-    co_await backups.Synchronize(handle);
+    const LockChange outcome{version ? elements : elements.first(0), sequence};
+    co_await (is_only_change ? backups.SynchronizeLocks(handle, outcome)
+                             : backups.Synchronize(handle));
   } else if (handle->backup_nodes.empty()) {
     backups.Store(*handle);
   }

@@ -26,6 +26,7 @@ class KeySweep {
     keys_ = std::move(keys);
     VisitBatch(0);
   }
+  bool IsPending() const { return timer_.IsPending(); }
   void Cancel() { timer_.Cancel(); }
 
  private:

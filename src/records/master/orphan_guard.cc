@@ -5,17 +5,25 @@
 
 namespace godwit::records {
 
-void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::OrphanGuard& message) {
+bool OrphanGuard::HasName(locking::NameHash hash) const {
+  return std::ranges::count(names, hash, &locking::LinkName::hash) != 0;
+}
+
+void Encode(const RecordKey& key, const OrphanGuard& guard, const Environment& environment,
+            wire::OrphanGuard& message) {
+  const Time now = environment.scheduler.GetTime();
   Encode(key, *message.mutable_key());
   message.set_id(guard.id);
   EncodeShareMode(guard.mode, message);
   message.set_caching(ToInteger(guard.caching));
   for (const locking::RangeLock lock : guard.locks) Encode({.lock = lock}, *message.add_locks());
   message.set_remaining_enforcement((std::max(guard.enforcement_end, now) - now).count());
-  message.set_remaining_lifetime((guard.expiry_time - now).count());
+  message.set_remaining_lifetime((guard.expiry_time - environment.serving_clock.GetTime()).count());
   message.set_backup(guard.backup);
   message.set_caching_entry_id(ToInteger(guard.caching_entry_id));
   message.set_restored_open_id(ToInteger(guard.restored_open_id));
+  EncodeAll(guard.names, *message.mutable_names());
+  message.set_has_birth_time(guard.has_birth_time);
   if (!guard.validation) return;
   wire::OrphanGuard::Validation& validation = *message.mutable_validation();
   validation.set_node(ToInteger(guard.validation->validator.id));
@@ -23,16 +31,20 @@ void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::Orph
   validation.set_death_generation(ToInteger(guard.validation->death_generation));
 }
 
-OrphanGuard Decode(const wire::OrphanGuard& message, Time now) {
-  OrphanGuard guard{.id = message.id(),
-                    .mode = DecodeShareMode(message),
-                    .caching = static_cast<locking::Caching>(message.caching()),
-                    .enforcement_end = now + Duration(message.remaining_enforcement()),
-                    .expiry_time = now + Duration(message.remaining_lifetime()),
-                    .backup = message.backup(),
-                    .caching_entry_id = locking::EntryId{message.caching_entry_id()},
-                    .restored_open_id = locking::EntryId{message.restored_open_id()}};
+OrphanGuard Decode(const wire::OrphanGuard& message, const Environment& environment) {
+  const Time now = environment.scheduler.GetTime();
+  OrphanGuard guard{
+      .id = message.id(),
+      .mode = DecodeShareMode(message),
+      .caching = static_cast<locking::Caching>(message.caching()),
+      .enforcement_end = now + Duration(message.remaining_enforcement()),
+      .expiry_time = environment.serving_clock.GetTime() + Duration(message.remaining_lifetime()),
+      .backup = message.backup(),
+      .caching_entry_id = locking::EntryId{message.caching_entry_id()},
+      .restored_open_id = locking::EntryId{message.restored_open_id()}};
   for (const auto& lock : message.locks()) guard.locks.push_back(Decode(lock).lock);
+  for (const wire::LinkName& name : message.names()) guard.names.push_back(Decode(name));
+  guard.has_birth_time = message.has_birth_time();
   if (message.has_validation()) {
     const wire::OrphanGuard::Validation& validation = message.validation();
     guard.validation = {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "effects/environment.h"
 #include "records/codec.h"
 #include "records/master/record.h"
 
@@ -24,23 +25,30 @@ struct OrphanGuard {
     if (!HasAny(caching, locking::Caching::kWrite)) caching = locking::Caching::kNone;
   }
 
+  bool HasName(locking::NameHash hash) const;
+
   std::uint64_t id = 0;  // Of the handle. Not zero.
   locking::ShareMode mode;
   locking::Caching caching = locking::Caching::kNone;
   std::vector<locking::RangeLock> locks;
   // Until then, a request that conflicts with the orphan is refused or waits.
   Time enforcement_end;
-  Time expiry_time;
+  Time expiry_time;    // On Environment::serving_clock.
   std::string backup;  // Opaque. A guard without one is not replicated.
   std::optional<PendingValidation> validation;
   // A bucket's move can drop the answer to a step of the restoration. Only its requester can repeat
   // that step, with the same entry. Zero until that step has been executed.
   locking::EntryId caching_entry_id{};
   locking::EntryId restored_open_id{};
+  // Those that its link may have. Only the names from renames after the death have a path.
+  std::vector<locking::LinkName> names;
+  // A restoration can tell its file from a later one with the same inode number.
+  bool has_birth_time = false;
 };
 
-void Encode(const RecordKey& key, const OrphanGuard& guard, Time now, wire::OrphanGuard& message);
-OrphanGuard Decode(const wire::OrphanGuard& message, Time now);
+void Encode(const RecordKey& key, const OrphanGuard& guard, const Environment& environment,
+            wire::OrphanGuard& message);
+OrphanGuard Decode(const wire::OrphanGuard& message, const Environment& environment);
 
 // What an orphan's handle, or its lease, excludes.
 struct OrphanExclusion {

@@ -16,8 +16,11 @@ using locking::Caching;
 // Each expiry visits all guards.
 constexpr Duration kMinExpiryInterval = 50ms;
 constexpr std::size_t kHolderCount = 2;
+constexpr std::size_t kMaxNameCount = 8;  // Of a guard. One rename has up to three.
 // For the delivery of a restoration's answer, or for a move and the repetition after that.
 constexpr Duration kRepetitionTimeout = 5s;
+// Between two restorations at one master, while the clients of a dead node still reconnect.
+constexpr Duration kMaxRestorationInterval = 10s;
 
 locking::Scope GetRequestScope(const locking::RangeRequest& request) {
   locking::Scope scope;
@@ -39,6 +42,15 @@ bool CanUseEntry(locking::EntryId required_id, std::uint64_t id) {
 bool NeedsUnlink(const Record& record) {
   return std::ranges::any_of(record.table.GetOpens().GetLinkStates(),
                              &locking::LinkState::NeedsUnlink);
+}
+
+// Another hard link's removal leaves the file, unless the guard's names are outdated.
+bool IsRemoved(const Record& record, const OrphanGuard& guard) {
+  const auto has_name = [&](const locking::LinkName& name) { return guard.HasName(name.hash); };
+  return std::ranges::any_of(record.table.GetOpens().GetLinkStates(), [&](const auto& link) {
+    return link.NeedsUnlink() && (!guard.has_birth_time || guard.HasName(link.original_name) ||
+                                  std::ranges::any_of(link.names, has_name));
+  });
 }
 
 wire::OperationResult MakeResult(Status status) {
@@ -77,8 +89,7 @@ bool OrphanGuards::AddGuard(const RecordKey& key, OrphanGuard guard, const Backu
   }
   Entry entry{std::move(guard)};
   for (const NodeId node : links.holders) AddHolder(entry, node);
-  if (!can_start) CountLoss(entry, "durable.lost.unguarded");
-  can_start ? InsertGuard(key, std::move(entry)) : WithdrawCopies(key, entry);
+  can_start ? InsertGuard(key, std::move(entry)) : EndGuard(key, entry, HandleEnd::kUnguarded);
   return can_start;
 }
 
@@ -91,16 +102,17 @@ void OrphanGuards::EnforceGuard(const RecordKey& key, std::uint64_t id, Time enf
   ScheduleExpiry(entry->enforcement_end);
 }
 
-void OrphanGuards::RemoveGuard(const RecordKey& key, std::uint64_t id) {
+void OrphanGuards::RemoveGuard(const RecordKey& key, std::uint64_t id,
+                               std::optional<HandleEnd> cause) {
   copies_.Remove(key, id);
   const auto file = files_.find(key);
   if (file == files_.end()) return;
-  if (auto entry = file->second.extract(id)) EndGuard(key, entry.mapped());
+  if (auto entry = file->second.extract(id)) EndGuard(key, entry.mapped(), cause);
   if (file->second.empty()) files_.erase(file);
 }
 
-void OrphanGuards::RemoveGuards(const RecordKey& key) {
-  while (files_.contains(key)) RemoveGuard(key, files_.at(key).begin()->first);
+void OrphanGuards::RemoveGuards(const RecordKey& key, HandleEnd cause) {
+  while (files_.contains(key)) RemoveGuard(key, files_.at(key).begin()->first, cause);
 }
 
 bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
@@ -108,6 +120,17 @@ bool OrphanGuards::MayHaveGuard(const RecordKey& key, std::uint64_t id) {
   const OrphanGuard* guard = FindEntry(key, id);
   if (guard == nullptr) guard = copies_.Find(key, id);
   return guard != nullptr && guard->restored_open_id == locking::EntryId{};
+}
+
+std::vector<std::string> OrphanGuards::ListLinkPaths(const RecordKey& key, std::uint64_t id) {
+  const OrphanGuard* guard = FindEntry(key, id);
+  if (guard == nullptr) guard = copies_.Find(key, id);
+  std::vector<std::string> paths;
+  if (guard == nullptr) return paths;
+  for (const locking::LinkName& name : guard->names) {
+    if (!name.path.empty()) paths.push_back(name.path);
+  }
+  return paths;
 }
 
 bool OrphanGuards::HasWriteCaching(const RecordKey& key) const {
@@ -161,8 +184,9 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
     environment_.counters.Increment("durable.enforced");
     return MakeResult(Status::kRetry);
   }
+  if (!operation.update_link().names().empty()) RecordRename(*entries, operation.update_link());
   // The replacement of a file that nobody has open leaves no trace in the record.
-  if (operation.open().is_replacing()) RemoveGuards(key);
+  if (operation.open().is_replacing()) RemoveGuards(key, HandleEnd::kConflict);
   // The record can become implied, and is then rebuilt from claims that lack a closing handle.
   if (operation.has_open()) {
     wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
@@ -227,8 +251,7 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
     return MakeResult(Status::kFileClosed);
   }
   if (ConflictsWithEnforcedGuard(*entries, entries->at(adopt.orphan_id()))) {
-    CountLoss(entries->at(adopt.orphan_id()), "durable.lost.conflict");
-    RemoveGuard(key, adopt.orphan_id());
+    RemoveGuard(key, adopt.orphan_id(), HandleEnd::kConflict);
     return MakeResult(Status::kFileClosed);
   }
   wire::Operation operation;
@@ -240,11 +263,14 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
   wire::OperationResult result = data_master_.ExecuteOperation(key, record, operation);
   if (entries->at(adopt.orphan_id()).restored_open_id == open.id)
     environment_.counters.Increment("durable.repeated_restorations");
-  if (Status{result.status()} == Status::kSuccess)
-    RetainRestoredGuard(key, entries->at(adopt.orphan_id()), open.id);
+  if (Status{result.status()} != Status::kSuccess) {
+    RemoveGuard(key, adopt.orphan_id(), HandleEnd::kConflict);
+    return MakeResult(Status::kFileClosed);
+  }
+  min_expiry_time_ = environment_.serving_clock.GetTime() + kMaxRestorationInterval;
+  RetainRestoredGuard(key, entries->at(adopt.orphan_id()), open.id);
   // The waiters that this wakes are examined later, and find the locks below.
   RemoveGuard(key, adopt.orphan_id());
-  if (Status{result.status()} != Status::kSuccess) return MakeResult(Status::kFileClosed);
   std::uint64_t id = adopt.first_range_id();
   for (locking::RangeEntry& range : ranges) {
     range.id = locking::EntryId{id++};
@@ -264,7 +290,7 @@ wire::OperationResult OrphanGuards::RestoreHandle(const RecordKey& key, Record& 
 void OrphanGuards::RetainRestoredGuard(const RecordKey& key, const OrphanGuard& guard,
                                        locking::EntryId open_id) {
   if (!buckets_.CanValidateGuards()) return;
-  const Time now = environment_.scheduler.GetTime();
+  const Time now = environment_.serving_clock.GetTime();
   while (!restored_guards_.empty() && restored_guards_.front().second.expiry_time <= now)
     restored_guards_.pop_front();
   restored_guards_.emplace_back(key, OrphanGuard{.id = guard.id,
@@ -305,7 +331,7 @@ void OrphanGuards::HandleMessage(NodeId sender, const wire::RecordMessage& messa
     }
   };
   visit_current_items(message.guard_copies(), [&](const RecordKey& key, const auto& item) {
-    OrphanGuard guard = Decode(item, environment_.scheduler.GetTime());
+    OrphanGuard guard = Decode(item, environment_);
     guard.RemoveReadCaching();
     if (handle_arrival_) handle_arrival_(guard);
     copies_.Add(key, std::move(guard));
@@ -369,10 +395,9 @@ void OrphanGuards::MoveGuards(const BucketMap::Change& change) {
       next = UpdateEntry(key, next->second, absent_nodes) ? std::next(next) : entries.erase(next);
     file = entries.empty() ? files_.erase(file) : std::next(file);
   }
-  const Time now = environment_.scheduler.GetTime();
   std::vector<std::pair<RecordKey, OrphanGuard>> own_guards;
   copies_.RemoveIf([&](const RecordKey& key, const OrphanGuard& guard) {
-    if (guard.expiry_time <= now) return true;
+    if (HasExpired(guard.expiry_time)) return true;
     if (buckets_.GetMaster(key) == self) own_guards.emplace_back(key, guard);
     return buckets_.GetMaster(key) == self;
   });
@@ -393,8 +418,7 @@ bool OrphanGuards::UpdateEntry(const RecordKey& key, Entry& entry,
   // A provisional guard is valid only if one of its reporters has not been absent.
   const bool is_unfounded = entry.is_provisional && entry.copied_nodes.empty();
   if (!is_unfounded && validator_.ValidateGuard(key, entry)) return true;
-  CountLoss(entry, "durable.lost.unguarded");
-  EndGuard(key, entry);
+  EndGuard(key, entry, HandleEnd::kUnguarded);
   return false;
 }
 
@@ -402,6 +426,8 @@ void OrphanGuards::ReportCopies(Epoch epoch, GuardCopies::Visitor visitor) {
   copies_.Visit([&](const RecordKey& key, OrphanGuard& guard) {
     CountBulkStep();
     if (buckets_.IsCurrent(key, epoch)) return;
+    if (guard.restored_open_id == locking::EntryId{})
+      guard.expiry_time = std::max(guard.expiry_time, min_expiry_time_);
     visitor(key, guard);
     guard.RemoveReadCaching();
   });
@@ -479,7 +505,7 @@ void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
   if (FindEntry(key, id) != nullptr) RemoveGuard(key, id);
   entry.is_enforced = entry.restored_open_id == locking::EntryId{} &&
                       environment_.scheduler.GetTime() < entry.enforcement_end;
-  ScheduleExpiry(entry.is_enforced ? entry.enforcement_end : entry.expiry_time);
+  ScheduleExpiry(GetNextDeadline(entry));
   AddBarriers(key, entry);
   if (!entry.holders.empty() && HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);
   Entries& entries = files_[key];
@@ -489,14 +515,13 @@ void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
   ExamineGuard(key, id);
 }
 
-void OrphanGuards::EndGuard(const RecordKey& key, Entry& entry) {
+void OrphanGuards::EndGuard(const RecordKey& key, Entry& entry, std::optional<HandleEnd> cause) {
+  // Otherwise it has only awaited the repetition of its restoration.
+  if (cause && entry.restored_open_id == locking::EntryId{})
+    CountHandleEnd(environment_.counters, *cause);
   EndEnforcement(key, entry);
   // The record of a bucket that has just moved is examined before it is discarded.
   if (buckets_.GetMaster(key) == environment_.self.id) WithdrawCopies(key, entry);
-}
-
-void OrphanGuards::CountLoss(const OrphanGuard& guard, std::string_view counter) {
-  if (guard.restored_open_id == locking::EntryId{}) environment_.counters.Increment(counter);
 }
 
 void OrphanGuards::AddHolder(Entry& entry, NodeId node) const {
@@ -519,8 +544,7 @@ void OrphanGuards::SendCopies(const RecordKey& key) {
     if (entry.backup.empty() || HasConflictingWaiter(key, entry)) continue;
     for (const NodeId node : nodes) {
       if (std::ranges::count(entry.copied_nodes, node) != 0) continue;
-      Encode(key, entry, environment_.scheduler.GetTime(),
-             *outbox_.GetMessage(node).add_guard_copies());
+      Encode(key, entry, environment_, *outbox_.GetMessage(node).add_guard_copies());
       AddHolder(entry, node);
       entry.copied_nodes.push_back(node);
       environment_.counters.Increment("durable.guard_copies");
@@ -615,11 +639,25 @@ void OrphanGuards::AdmitSuccessors(const RecordKey& key, Record& record,
         if (OrphanExclusion{.locks = entry.locks}.HasConflict(scope)) outdated_ids.push_back(id);
       }
     }
-    for (const std::uint64_t id : outdated_ids) {
-      CountLoss(*FindEntry(key, id), "durable.lost.conflict");
-      RemoveGuard(key, id);
-    }
+    for (const std::uint64_t id : outdated_ids) RemoveGuard(key, id, HandleEnd::kConflict);
     withdrawals_.RemoveBarriers(key, record, scope);
+  }
+}
+
+void OrphanGuards::RecordRename(Entries& entries, const wire::Operation::UpdateLink& update) {
+  for (Entry* entry : ListGuards(entries)) {
+    const auto has_name = [entry](const wire::LinkName& name) {
+      return entry->HasName(locking::NameHash{name.hash()});
+    };
+    if (std::ranges::none_of(update.names(), has_name)) continue;
+    entry->RemoveReadCaching();
+    for (const wire::LinkName& message : update.names()) {
+      const locking::LinkName name{locking::NameHash{message.hash()}, message.path()};
+      if (name.IsHidden()) continue;
+      std::erase(entry->names, name);
+      if (entry->names.size() == kMaxNameCount) entry->names.erase(entry->names.begin());
+      entry->names.push_back(name);
+    }
   }
 }
 
@@ -647,8 +685,7 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
   const bool may_affect_all = NeedsUnlink(record) || entries.summary.MayConflict(record);
   for (Entry* entry : may_affect_all ? ListGuards(entries) : ListGuardsWithLocks(entries)) {
     if (!ApplyConflicts(record, *entry)) continue;
-    CountLoss(*entry, "durable.lost.conflict");
-    EndGuard(key, *entry);
+    EndGuard(key, *entry, HandleEnd::kConflict);
     entries.erase(std::uint64_t{entry->id});
   }
   if (!entries.empty()) return &entries;
@@ -659,12 +696,11 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
 void OrphanGuards::ExamineGuard(const RecordKey& key, std::uint64_t id) {
   Record* const record = data_master_.GetStore().Find(key);
   if (record == nullptr || !ApplyConflicts(*record, files_.at(key).at(id))) return;
-  CountLoss(files_.at(key).at(id), "durable.lost.conflict");
-  RemoveGuard(key, id);
+  RemoveGuard(key, id, HandleEnd::kConflict);
 }
 
 bool OrphanGuards::ApplyConflicts(Record& record, Entry& entry) {
-  if (NeedsUnlink(record)) return true;
+  if (IsRemoved(record, entry)) return true;
   if (OrphanExclusion::ForCaching(entry.caching).HasConflict(record)) {
     // The client's cached writes cannot be sent after another client has opened the file.
     // After the lease's adoption, the cause can be another handle of that lease.
@@ -701,6 +737,13 @@ bool OrphanGuards::HasEnforcedConflict(Entries& entries, const wire::Operation& 
   return has_conflict();
 }
 
+Time OrphanGuards::GetNextDeadline(const Entry& entry) const {
+  const Time expiry_time =
+      environment_.scheduler.GetTime() +
+      (std::max(entry.expiry_time, min_expiry_time_) - environment_.serving_clock.GetTime());
+  return entry.is_enforced ? std::min(entry.enforcement_end, expiry_time) : expiry_time;
+}
+
 void OrphanGuards::ScheduleExpiry(Time time) {
   if (time >= next_expiry_time_) return;
   next_expiry_time_ = time;
@@ -717,9 +760,8 @@ void OrphanGuards::ExpireGuards() {
     for (auto next = entries.begin(); next != entries.end();) {
       Entry& entry = next->second;
       CountBulkStep();
-      if (now >= entry.expiry_time) {
-        CountLoss(entry, "durable.lost.timeout");
-        EndGuard(key, entry);
+      if (HasExpired(entry.expiry_time)) {
+        EndGuard(key, entry, HandleEnd::kTimeout);
         next = entries.erase(next);
         continue;
       }
@@ -727,8 +769,7 @@ void OrphanGuards::ExpireGuards() {
         EndEnforcement(key, entry);
         if (HasConflictingWaiter(key, entry)) WithdrawCopies(key, entry);
       }
-      next_time = std::min(
-          {next_time, entry.expiry_time, entry.is_enforced ? entry.enforcement_end : Time::max()});
+      next_time = std::min(next_time, GetNextDeadline(entry));
       ++next;
     }
     file = entries.empty() ? files_.erase(file) : std::next(file);

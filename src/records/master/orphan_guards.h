@@ -10,6 +10,7 @@
 #include "records/master/guard_copies.h"
 #include "records/master/guard_validator.h"
 #include "records/master/guard_withdrawals.h"
+#include "records/master/handle_end.h"
 #include "records/master/key_sweep.h"
 
 namespace godwit::records {
@@ -63,6 +64,10 @@ class OrphanGuards {
   std::vector<NodeId> ListFirstBackupNodes(const RecordKey& key, NodeId node) const;
   // Returns false from a move of buckets until every master has all markers.
   bool IsCommitted() const { return is_committed_; }
+  // Returns true if this master has yet to send the copies of guards that a change has started.
+  bool HasUnsentCopies() const {
+    return !files_.empty() && (!buckets_.IsActivated() || copy_sweep_.IsPending());
+  }
   bool IsPresent(NodeId node) const { return buckets_.IsPresent(node); }
   // `handler` runs whenever those may have changed, and before any operation that the deaths of
   // `dead_nodes` have released.
@@ -73,11 +78,19 @@ class OrphanGuards {
   // the ChangeHandler.
   bool AddGuard(const RecordKey& key, OrphanGuard guard, const BackupLinks& links = {});
   NodeId GetMaster(const RecordKey& key) const { return buckets_.GetMaster(key); }
-  // These two do nothing if the guard has ended or moved.
+  // These two leave a guard that has moved.
   void EnforceGuard(const RecordKey& key, std::uint64_t id, Time enforcement_end);
-  void RemoveGuard(const RecordKey& key, std::uint64_t id);
+  // `cause` is absent if the handle continues, or has been counted.
+  void RemoveGuard(const RecordKey& key, std::uint64_t id,
+                   std::optional<HandleEnd> cause = std::nullopt);
+  // No orphan expires while this master still restores others, behind which its client may wait.
+  bool HasExpired(Time expiry_time) const {
+    return std::max(expiry_time, min_expiry_time_) <= environment_.serving_clock.GetTime();
+  }
   // Returns false if this node has neither the guard nor a copy, or if the handle is restored.
   bool MayHaveGuard(const RecordKey& key, std::uint64_t id);
+  // Returns the storage paths that renames have given the orphan's link since the death.
+  std::vector<std::string> ListLinkPaths(const RecordKey& key, std::uint64_t id);
   // Returns true if the record is on this node, and has an entry with write caching.
   bool HasWriteCaching(const RecordKey& key) const;
   std::set<std::uint32_t> ListFileSystemIds() const;
@@ -97,8 +110,7 @@ class OrphanGuards {
   // Precedes the service of a takeover. The guard of a restored handle is enforced again only if
   // its restoration is being repeated, because the handle can otherwise have released its locks.
   void EnforceRepeatedRestorations();
-  // For a record that turns out to be at another node.
-  void RemoveGuards(const RecordKey& key);
+  void RemoveGuards(const RecordKey& key, HandleEnd cause);
 
   void HandleMessage(NodeId sender, const wire::RecordMessage& message);
 
@@ -133,10 +145,8 @@ class OrphanGuards {
   Entry* FindEntry(const RecordKey& key, std::uint64_t id);
   // The guard can end inside this call.
   void InsertGuard(const RecordKey& key, Entry entry);
-  // Precedes the erasure of `entry`.
-  void EndGuard(const RecordKey& key, Entry& entry);
-  // Ignores a guard that only awaits the repetition of its restoration.
-  void CountLoss(const OrphanGuard& guard, std::string_view counter);
+  // Precedes the erasure of `entry`. `cause` is as for RemoveGuard.
+  void EndGuard(const RecordKey& key, Entry& entry, std::optional<HandleEnd> cause);
   void MoveGuards(const BucketMap::Change& change);
   // Returns false if the guard has ended or become a copy.
   bool UpdateEntry(const RecordKey& key, Entry& entry, std::span<const NodeId> absent_nodes);
@@ -155,6 +165,8 @@ class OrphanGuards {
   // Ends the guards, and removes the barriers, that would block a waiter to which the dead node has
   // handed its lock, as `operation` reports.
   void AdmitSuccessors(const RecordKey& key, Record& record, const wire::Operation& operation);
+  // Gives the guards of a link that `update` renames its new names, and ends their handle caching.
+  void RecordRename(Entries& entries, const wire::Operation::UpdateLink& update);
   void AddBarriers(const RecordKey& key, Entry& entry);
   void EndEnforcement(const RecordKey& key, Entry& entry);
   // Ends the guards, or their caching, with which an entry of the record conflicts. Returns the
@@ -174,6 +186,8 @@ class OrphanGuards {
   // Keeps the guard of a restored handle for the report of a move.
   void RetainRestoredGuard(const RecordKey& key, const OrphanGuard& guard,
                            locking::EntryId open_id);
+  // Returns the earliest time at which its enforcement or its lifetime can end.
+  Time GetNextDeadline(const Entry& entry) const;
   void ScheduleExpiry(Time time);
   void ExpireGuards();
 
@@ -195,7 +209,8 @@ class OrphanGuards {
   std::deque<std::pair<RecordKey, OrphanGuard>> restored_guards_;
   GuardWithdrawals withdrawals_{claims_, buckets_, outbox_, data_master_};
   KeySweep copy_sweep_{environment_.scheduler, [this](const RecordKey& key) { SendCopies(key); }};
-  Time next_expiry_time_ = Time::max();
+  Time min_expiry_time_;                 // On Environment::serving_clock.
+  Time next_expiry_time_ = Time::max();  // Of `expiry_timer_`.
   Timer expiry_timer_{environment_.scheduler};
 };
 

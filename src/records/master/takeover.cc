@@ -193,7 +193,7 @@ void LocationMaster::AddUser(const RecordKey& key, NodeId user, locking::Scope s
   const Migration* other = migrations_.Find(key);
   GODWIT_CHECK(other == nullptr, "nodes {} and {} retain one record", user, other->user);
   migrations_.FindOrCreate(key) = {.time = Time::min(), .user = user, .scope = std::move(scope)};
-  guards_.RemoveGuards(key);
+  guards_.RemoveGuards(key, HandleEnd::kUnguarded);
 }
 
 void LocationMaster::MergeClaims(const RecordKey& key, locking::TableContents contents) {

@@ -5,6 +5,11 @@
 
 namespace godwit::records {
 
+Task<> LinkPropagator::UpdateBackups(RecordKey key) {
+  const FileClaims* const file = claims_.Find(key);
+  if (file != nullptr && update_backups_) co_await update_backups_(*file);
+}
+
 void LinkPropagator::StartPropagation(const HandleClaim& handle,
                                       const wire::OperationResult& result, bool awaits_fence) {
   if (!result.has_link_state()) return;
@@ -78,6 +83,7 @@ Task<> LinkPropagator::AcknowledgeNotice(NodeId sender, RecordKey key, locking::
   Status status = co_await deletions_.LogLink(key, link);
   // One error of this node's storage need not fail another node's request.
   if (status != Status::kSuccess) status = co_await deletions_.LogLink(key, link);
+  co_await UpdateBackups(key);
   if (epoch != buckets_.GetEpoch()) co_return;
   wire::RecordMessage& message = outbox_.GetMessage(sender);
   if (status == Status::kSuccess) {

@@ -15,10 +15,12 @@
 namespace godwit::records {
 
 // Copies a link's state, which has no single owner, into the claims of every node that has the
-// file open, so that it survives as long as any of them does. Each logs a deletion or its end
-// before it acknowledges that.
+// file open, so that it survives as long as any of them does. Each logs a deletion or its end,
+// and updates its handles' backups, before it acknowledges that.
 class LinkPropagator {
  public:
+  using BackupUpdater = Function<Task<>(const FileClaims&)>;
+
   LinkPropagator(Environment environment, ClaimTable& claims, DeletionLogger& deletions,
                  const BucketMap& buckets, Outbox& outbox)
       : environment_(environment),
@@ -27,6 +29,10 @@ class LinkPropagator {
         buckets_(buckets),
         outbox_(outbox),
         completion_(environment.scheduler) {}
+
+  // `updater` completes when the backups of this node's handles of a file agree with its links.
+  void SetBackupUpdater(BackupUpdater updater) { update_backups_ = std::move(updater); }
+  Task<> UpdateBackups(RecordKey key);
 
   // Stores the link state in `result`, if it has any, and sends it to the other nodes unless they
   // are known to have it. An open does this too: its grant may depend on an update whose own
@@ -70,6 +76,7 @@ class LinkPropagator {
   DeletionLogger& deletions_;
   const BucketMap& buckets_;
   Outbox& outbox_;
+  BackupUpdater update_backups_;
   std::map<locking::EntryId, Propagation> propagations_;  // By handle.
   std::multiset<std::pair<RecordKey, NodeId>> adoptions_;
   WaitQueue completion_;  // Of a propagation or an adoption.

@@ -80,6 +80,8 @@ Task<Status> LinkUpdater::ExecuteLinkUpdate(HandleClaim& handle, locking::LinkUp
     std::ignore =
         co_await ExecuteLinkUpdate(handle, std::move(repetition), /*precedes_close=*/false);
   }
+  if (!update.names.empty() || update.is_delete_pending == false)
+    co_await links_.UpdateBackups(key);
   if (is_unshared) {
     deletions_.AddUnsharedRequest(handle.open.id, request_id);
     background_tasks_->Spawn(LogSlowDeletion(deletions_, verifier_, key, handle.open));

@@ -71,7 +71,7 @@ void ReportWriter::SendClaims(records::Epoch epoch) {
   const records::BucketMap& buckets = records_.GetBuckets();
   if (buckets.GetLastMoveEpoch() <= epoch) return;
   records_.GetOrphanGuards().ReportCopies(epoch, [&](const RecordKey& key, const auto& guard) {
-    Encode(key, guard, records_.GetTime(),
+    Encode(key, guard, records_.GetEnvironment(),
            *AddItems(buckets.GetMaster(key), kGuardItemCount + guard.locks.size())
                 .add_orphan_guards());
   });
@@ -194,7 +194,7 @@ void MergeReport(NodeId sender, const wire::RecoveryMessage& message,
   for (const records::wire::OrphanGuard& item : message.orphan_guards()) {
     const RecordKey key = Decode(item.key());
     if (is_current(key))
-      records.GetOrphanGuards().MergeGuard(sender, key, Decode(item, records.GetTime()));
+      records.GetOrphanGuards().MergeGuard(sender, key, Decode(item, records.GetEnvironment()));
   }
   for (const wire::Bounds& bounds : message.bounds()) {
     MergeBounds(sender, generation, bounds, records);

@@ -67,6 +67,7 @@ bool BackupSender::SendFirstCopy(DurableHandle& handle) {
   RemoveCopies(handle);
   AddCopies(handle, nodes);
   handle.has_substitute_backups = has_substitutes;
+  handle.appended_change_count = 0;
   ScheduleReplication(handle);
   return true;
 }
@@ -181,19 +182,47 @@ void BackupSender::Relocate(DurableHandle& handle) {
 }
 
 Task<> BackupSender::Synchronize(DurableHandlePointer handle) {
+  // The change cancels a move that has not reached its yield; see HandleMover::ServeCommit.
+  if (handle->phase == DurableHandle::Phase::kBusy && !handle->is_moving)
+    handle->is_backup_suspended = false;
   // An anchor without write caching would let opens pass that conflict with the further copies.
   if (handle->acknowledgement_count > 0 && !handle->anchors.empty()) {
     RemoveCopies(*handle, /*kept_count=*/1);
     co_await ConfirmChanges(*handle);
   }
   if (SendFirstCopy(*handle)) {
-    const NodeId node = handle->backup_nodes.front();
-    co_await ConfirmChanges(*handle);
-    // No node may have confirmed a copy. The next one goes to a present node.
-    if (CanBypass(node)) co_await Synchronize(handle);
+    co_await ConfirmCopies(handle);
   } else {
     co_await Withdraw(handle);
   }
+}
+
+// A whole copy after as many changes as it has locks bounds the size of the stored backup.
+Task<> BackupSender::SynchronizeLocks(DurableHandlePointer handle, LockChange change) {
+  const std::size_t lock_count = handle->answered_locks ? handle->answered_locks->size() : 0;
+  if (lock_count <= kMaxResentLockCount || handle->appended_change_count >= lock_count ||
+      !handle->can_append_to_backups || !CanStore(*handle) || handle->backup_nodes.empty() ||
+      ListBackupNodes(*handle, 1) != std::vector{handle->backup_nodes.front()}) {
+    return Synchronize(std::move(handle));
+  }
+  return AppendLockChange(std::move(handle), change);
+}
+
+Task<> BackupSender::AppendLockChange(DurableHandlePointer handle, LockChange change) {
+  HandleSet suffix;
+  change.Encode(*suffix.add_lock_changes());
+  for (const NodeId node : handle->backup_nodes)
+    suffix.SerializeToString(AddChange(node, handle->id).mutable_suffix());
+  handle->appended_change_count += std::max<std::size_t>(change.elements.size(), 1);
+  environment_.counters.Increment("durable.appended_lock_changes");
+  co_await ConfirmCopies(handle);
+}
+
+Task<> BackupSender::ConfirmCopies(DurableHandlePointer handle) {
+  const NodeId node = handle->backup_nodes.front();
+  co_await ConfirmChanges(*handle);
+  // No node may have confirmed a copy. The next one goes to a present node.
+  if (CanBypass(node)) co_await Synchronize(handle);
 }
 
 Task<> BackupSender::WithdrawCaching(DurableHandlePointer handle) {

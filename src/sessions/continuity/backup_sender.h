@@ -38,6 +38,14 @@ class BackupSender {
   void EndReplay(DurableHandle& handle);
   // Completes when no node has an older copy than the handle's present state.
   Task<> Synchronize(DurableHandlePointer handle);
+  // Does the same after `change`, which is all that the copies lack. Beyond kMaxResentLockCount, it
+  // sends only that.
+  Task<> SynchronizeLocks(DurableHandlePointer handle, LockChange change);
+  bool CanAppendToBackups() const {
+    return poll_.GetView().cluster_version >= cluster_log::kRelease05Version;
+  }
+  // Sends the further copies without the delay that follows a change.
+  void ScheduleImmediateReplication(DurableHandle& handle);
   // Completes when no node has a copy from which it would restore the lease's caching. A persistent
   // handle's keeps its write caching until DurableTable::PrepareAcknowledgement, or the timeout.
   Task<> WithdrawCaching(DurableHandlePointer handle);
@@ -84,8 +92,10 @@ class BackupSender {
   // Completes when none of `handles` has an outdated anchor whose removal is not sent.
   Task<> RemoveAnchors(std::vector<DurableHandlePointer> handles);
   Task<> ConfirmChanges(DurableHandle& handle);
+  Task<> AppendLockChange(DurableHandlePointer handle, LockChange change);
+  // Completes when the copies that have just been sent are confirmed, or later ones are.
+  Task<> ConfirmCopies(DurableHandlePointer handle);
   void ScheduleReplication(DurableHandle& handle);
-  void ScheduleImmediateReplication(DurableHandle& handle);
   void ReplicateHandles();
   Task<> SendFurtherCopies(std::vector<DurableHandlePointer> handles);
   void SendHeartbeats();

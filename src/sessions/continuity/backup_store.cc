@@ -55,9 +55,11 @@ void BackupStore::ApplyChanges(NodeId origin, const proto::durable::Message::Bac
   message_time = environment_.scheduler.GetTime() - Duration(batch.overdue_duration());
   for (const auto& change : batch.changes()) {
     const HandleId id{change.id()};
-    if (change.backup().empty() && !change.holders().empty()) {
-      if (const auto backup = backups.find(id); backup != backups.end())
-        backup->second.UpdateLinks(change);
+    if (change.backup().empty() && (!change.holders().empty() || !change.suffix().empty())) {
+      const auto backup = backups.find(id);
+      if (backup == backups.end()) continue;
+      backup->second.encoding += change.suffix();
+      if (!change.holders().empty()) backup->second.UpdateLinks(change);
       continue;
     }
     if (!change.ends_replay()) moves.erase(id);
@@ -108,7 +110,8 @@ void BackupStore::DiscardBackups(HandleFilter filter) {
       return true;
     });
   }
-  RemoveOrphans([&](const HandleState& state) { return filter(state.durability()); });
+  RemoveOrphans([&](const HandleState& state) { return filter(state.durability()); },
+                HandleEnd::kAdministrator);
 }
 
 void BackupStore::HandleEvictions(std::span<const Member> evicted_members) {
@@ -163,9 +166,15 @@ void BackupStore::AddOrphan(const Backup& backup, Time message_time, std::option
       .mode = GetShareMode(state),
       .caching = DecodeLease(set.lease()).caching,
       .enforcement_end = GetEnforcementEnd(set, message_time, now),
-      .expiry_time = now + Duration(durability.timeout() - state.disconnected_duration())};
+      .expiry_time = environment_.serving_clock.GetTime() +
+                     Duration(durability.timeout() - state.disconnected_duration())};
   for (const auto& lock : state.claim().ranges())
     guard.locks.push_back(records::Decode(lock.range()).lock);
+  guard.has_birth_time = state.birth_time() != 0;
+  guard.names = {{locking::NameHash{state.claim().open().link()}}};
+  if (state.claim().has_link())
+    guard.names = records::Decode(state.claim().link()).ListVisibleNames();
+  for (locking::LinkName& name : guard.names) name = {name.hash};  // The backup has the paths.
   // The source of a move can keep the handle, and would not reach the copies of its guard.
   if (!source) guard.backup = set.SerializeAsString();
   if (!guards_.AddGuard(GetFileKey(set), guard, backup.links ? *backup.links : BackupLinks()))
@@ -191,6 +200,8 @@ std::optional<HandleSet> BackupStore::FindOrphans(const Locate& query) {
   if (orphan == nullptr) return std::nullopt;
   HandleSet set = orphan->set;
   set.set_is_orphaned(true);
+  for (std::string& path : guards_.ListLinkPaths(GetFileKey(set), ToInteger(id)))
+    set.add_link_paths(std::move(path));
   // A move's destination adds the lease before the source knows of that move.
   if (guards_.HasWriteCaching(GetFileKey(set))) set.clear_is_sole_copy();
   const std::string& key = set.lease().key();
@@ -219,10 +230,10 @@ const BackupStore::Orphan* BackupStore::FindOrphan(HandleId id) {
   return nullptr;
 }
 
-void BackupStore::RemoveOrphan(HandleId id) {
+void BackupStore::RemoveOrphan(HandleId id, std::optional<HandleEnd> cause) {
   const auto orphan = orphans_.find(id);
   if (orphan == orphans_.end()) return;
-  guards_.RemoveGuard(GetFileKey(orphan->second.set), ToInteger(id));
+  guards_.RemoveGuard(GetFileKey(orphan->second.set), ToInteger(id), cause);
   EraseOrphan(orphan);
 }
 
@@ -234,11 +245,12 @@ void BackupStore::EraseOrphan(std::map<HandleId, Orphan>::iterator orphan) {
   orphans_.erase(orphan);
 }
 
-void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected) {
+void BackupStore::RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected,
+                                HandleEnd cause) {
   for (auto next = orphans_.begin(); next != orphans_.end();) {
     CountBulkStep();
     const auto& [id, orphan] = *next++;
-    if (is_selected(orphan.set.handles(0))) RemoveOrphan(id);
+    if (is_selected(orphan.set.handles(0))) RemoveOrphan(id, cause);
   }
 }
 
@@ -275,15 +287,16 @@ void BackupStore::AwaitReconnection(const HandleSet& set) {
 }
 
 void BackupStore::ExpireOrphans() {
-  const Time now = environment_.scheduler.GetTime();
-  RemoveOrphans([&](const HandleState& state) {
-    return orphans_.at(HandleId{state.id()}).expiry_time <= now;
-  });
+  const auto has_expired = [this](const HandleState& state) {
+    return guards_.HasExpired(orphans_.at(HandleId{state.id()}).expiry_time);
+  };
+  RemoveOrphans(has_expired, HandleEnd::kTimeout);
   if (!orphans_.empty()) expiry_timer_.Start(kExpiryInterval, [this] { ExpireOrphans(); });
 }
 
 HandleSet BackupStore::Backup::Decode() const {
   HandleSet backup = ParseBackup(encoding);
+  ApplyLockChanges(backup);
   if (create_id.empty()) backup.mutable_handles(0)->mutable_durability()->clear_replay_action();
   return backup;
 }

@@ -25,6 +25,9 @@ class BackupStore {
   // Returns true if a node that is not declared dead has such a backup here.
   bool HasBackup(const Locate& query) const;
   bool HasBackupFrom(NodeId origin, absl::FunctionRef<bool(const HandleState&)> is_selected) const;
+  bool HasBackups(NodeId origin) const {
+    return origins_.contains(origin) && !origins_.at(origin).backups.empty();
+  }
   // Also discards the orphans that `filter` selects.
   void DiscardBackups(HandleFilter filter);
   // Extends the enforcement for a node whose heartbeats have stopped only on its link to this one.
@@ -36,8 +39,9 @@ class BackupStore {
   bool HasOrphans() const { return !orphans_.empty(); }
   // Returns the orphan, followed by the others of its lease, user and share.
   std::optional<HandleSet> FindOrphans(const Locate& query);
-  void RemoveOrphan(HandleId id);
-  void RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected);
+  // `cause` is absent if the handle continues, or has been counted.
+  void RemoveOrphan(HandleId id, std::optional<HandleEnd> cause = std::nullopt);
+  void RemoveOrphans(absl::FunctionRef<bool(const HandleState&)> is_selected, HandleEnd cause);
   // Returns true while the client of a persistent orphan is awaited that only this node has.
   bool IsEnforcingOrphans() const;
   // Counts the orphans of application instances that have ended or were restored; see OwnerPoll.
@@ -77,7 +81,7 @@ class BackupStore {
   struct Orphan {
     HandleSet set;  // With one handle.
     Time enforcement_end;
-    Time expiry_time;
+    Time expiry_time;              // On Environment::serving_clock.
     std::optional<NodeId> source;  // Of a move whose destination has died.
   };
 

@@ -1,5 +1,6 @@
 #include "sessions/continuity/durable_handle.h"
 
+#include "file_store/client_paths.h"
 #include "files/handles/handle_transfer.h"
 #include "records/codec.h"
 #include "volumes/share_roots.h"
@@ -18,19 +19,37 @@ std::optional<FileTime> GetFixedTime(const files::Handle& handle) {
   return time ? std::optional(*time) : std::nullopt;
 }
 
+void SetLocks(const LockSet& locks, HandleState& state) {
+  state.mutable_claim()->clear_ranges();
+  for (const locking::RangeLock lock : locks)
+    records::Encode({.lock = lock}, *state.mutable_claim()->add_ranges()->mutable_range());
+}
+
 }  // namespace
 
-void LockChange::ApplyTo(std::vector<locking::RangeLock>& locks) const {
+void LockChange::ApplyTo(LockSet& locks) const {
   using enum locking::RangeMode;
   for (const auto& [range, flags, prefers_shared] : elements) {
     if (!IsUnlock()) {
-      locks.push_back({range, (flags & files::LockElement::kShared) != 0 ? kShared : kExclusive});
+      locks.insert({range, (flags & files::LockElement::kShared) != 0 ? kShared : kExclusive});
       continue;
     }
-    auto lock = std::ranges::find(locks, locking::RangeLock{range, kExclusive});
-    if (lock == locks.end()) lock = std::ranges::find(locks, locking::RangeLock{range, kShared});
+    auto lock = locks.find({range, prefers_shared ? kShared : kExclusive});
+    if (lock == locks.end()) lock = locks.find({range, prefers_shared ? kExclusive : kShared});
     if (lock != locks.end()) locks.erase(lock);
   }
+}
+
+void LockChange::Encode(proto::durable::LockChange& message) const {
+  for (const auto& [range, flags, prefers_shared] : elements) {
+    proto::durable::LockChange::Element& element = *message.add_elements();
+    element.set_offset(range.offset);
+    element.set_length(range.length);
+    element.set_flags(flags);
+    element.set_prefers_shared(prefers_shared);
+  }
+  message.set_sequence_index(sequence.index);
+  if (!elements.empty()) message.set_sequence_number(sequence.number);
 }
 
 bool DurableHandle::HasCaching(Caching kinds) const {
@@ -68,7 +87,8 @@ bool DurableHandle::IsRestorable() const {
 
 bool DurableHandle::HasTooManyLocks() const {
   return !durability.is_persistent() && claim->ranges &&
-         claim->ranges->GetSize() > kMaxDurableLockCount;
+         claim->ranges->GetSize() >
+             (can_append_to_backups ? kMaxDurableLockCount : kMaxResentLockCount);
 }
 
 bool DurableHandle::IsAwaited(Time now) const {
@@ -100,6 +120,12 @@ bool DurableHandle::DeletesFile() const {
   return handle->is_delete_on_close || handle->has_set_delete_pending;
 }
 
+std::string DurableHandle::GetNextPath() const {
+  const records::LinkClaim* link = claim->file->FindLink(claim->open.link);
+  if (link == nullptr || link->state.names.size() < 2 || link->state.NeedsUnlink()) return {};
+  return FindClientPath(*handle->tree, link->state.names.back().path).value_or("");
+}
+
 bool DurableHandle::CanYieldToConflicts() const {
   return !durability.is_resilient() && !DeletesFile() && HasCaching(Caching::kHandle) &&
          (!HasLocks() || HasCaching(Caching::kWrite));
@@ -112,6 +138,8 @@ Duration DurableHandle::GetGracePeriod() const {
 
 void DurableHandle::UpdatePaths(const files::FileService& files) {
   durability.set_path(files.GetHandleInfo(*handle).path);
+  if (std::string path = GetNextPath(); path != durability.next_path())
+    durability.set_next_path(std::move(path));
 }
 
 void DurableHandle::ExportState(files::FileService& files, Time now, HandleState& state) {
@@ -123,19 +151,19 @@ void DurableHandle::ExportState(files::FileService& files, Time now, HandleState
   state.set_disconnected_duration((now - disconnection_time.value_or(now)).count());
 }
 
-std::vector<locking::RangeLock> DurableHandle::ListLocks() const {
+LockSet DurableHandle::ListLocks() const {
   std::vector<locking::RangeEntry> entries;
   if (claim->transfer) entries = claim->transfer->previous_ranges;
   if (claim->ranges) claim->ranges->AppendEntries(entries);
-  std::vector<locking::RangeLock> locks;
+  LockSet locks;
   for (const locking::RangeEntry& entry : entries) {
-    if (!IsReservation(entry.lock.mode)) locks.push_back(entry.lock);
+    if (!IsReservation(entry.lock.mode)) locks.insert(entry.lock);
   }
   return locks;
 }
 
 void DurableHandle::ExportBackup(files::FileService& files, Time now, HandleSet& backup) {
-  if (const std::optional<records::LeaseState> lease = GetLease()) {
+  if (std::optional<records::LeaseState> lease = GetLease()) {
     // Write caching ends only with its client's help, and its break is sent again after a
     // restoration. Other caching can be broken by an arriving lease's previous node, and a
     // directory's is valid only on this node.
@@ -144,6 +172,9 @@ void DurableHandle::ExportBackup(files::FileService& files, Time now, HandleSet&
         handle->is_directory ||
         (!caches_writes &&
          (lease->is_breaking || claim->lease->is_arriving || caching_withdrawal_count > 0));
+    if (upgrade_count > 0 && HasCaching(Caching::kRead))
+      lease->caching = lease->caching | Caching::kWrite;
+    has_exported_write_caching = !may_be_broken && HasAny(lease->caching, Caching::kWrite);
     records::EncodeLease(may_be_broken ? records::RemoveCaching(*lease) : *lease,
                          *backup.mutable_lease());
   }
@@ -152,21 +183,47 @@ void DurableHandle::ExportBackup(files::FileService& files, Time now, HandleSet&
                           (phase == Phase::kAttached || phase == Phase::kDisconnected));
   HandleState& state = *backup.add_handles();
   ExportState(files, now, state);
-  std::vector<locking::RangeLock> locks = answered_locks ? *answered_locks : ListLocks();
+  LockSet locks = answered_locks ? *answered_locks : ListLocks();
   for (const LockChange* change : announced_changes) {
     change->ApplyTo(locks);
     if (const auto [index, number] = change->sequence; index != 0)
       (*state.mutable_durability()->mutable_lock_sequences())[index] = number;
   }
-  state.mutable_claim()->clear_ranges();
-  for (const locking::RangeLock lock : locks)
-    records::Encode({.lock = lock}, *state.mutable_claim()->add_ranges()->mutable_range());
+  SetLocks(locks, state);
 }
 
 bool DurableHandle::IsExportOutdated(const files::FileService& files) const {
   const bool may_be_renamed = claim->file->FindLink(claim->open.link) != nullptr;
   return exported_fixed_time != GetFixedTime(*handle) ||
-         (may_be_renamed && files.GetHandleInfo(*handle).path != durability.path());
+         (may_be_renamed && (files.GetHandleInfo(*handle).path != durability.path() ||
+                             GetNextPath() != durability.next_path()));
+}
+
+void ApplyLockChanges(HandleSet& backup) {
+  if (backup.lock_changes().empty()) return;
+  HandleState& state = *backup.mutable_handles(0);
+  auto& sequences = *state.mutable_durability()->mutable_lock_sequences();
+  LockSet locks;
+  for (const auto& lock : state.claim().ranges()) locks.insert(records::Decode(lock.range()).lock);
+  for (const proto::durable::LockChange& change : backup.lock_changes()) {
+    std::vector<files::LockElement> elements;
+    for (const proto::durable::LockChange::Element& element : change.elements()) {
+      elements.push_back(
+          {{element.offset(), element.length()}, element.flags(), element.prefers_shared()});
+    }
+    LockChange{elements}.ApplyTo(locks);
+    sequences.erase(change.sequence_index());
+    if (change.sequence_index() != 0 && change.has_sequence_number())
+      sequences[change.sequence_index()] = change.sequence_number();
+  }
+  backup.clear_lock_changes();
+  SetLocks(locks, state);
+}
+
+std::optional<std::string> FindClientPath(const files::Tree& tree, std::string_view link_path) {
+  const std::string& root_path = tree.root->path;
+  if (!files::IsBelow(link_path, root_path)) return std::nullopt;
+  return files::ToClientPath(tree, std::string(link_path.substr(root_path.size())));
 }
 
 void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <tuple>
 #include <vector>
 
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "files/file_service.h"
@@ -10,6 +12,7 @@
 #include "godwit/proto/durable.pb.h"
 #include "records/leases/lease_codec.h"
 #include "records/leases/lease_table.h"
+#include "records/master/handle_end.h"
 #include "sessions/continuity/durable_request.h"
 #include "sessions/handle_extension.h"
 #include "sessions/ids.h"
@@ -21,6 +24,15 @@ using proto::durable::HandleSet;
 using proto::handover::Durability;
 using proto::handover::HandleState;
 using records::DecodeLease;
+using records::HandleEnd;
+
+struct LockOrder {
+  bool operator()(locking::RangeLock left, locking::RangeLock right) const {
+    return std::tie(left.range.offset, left.range.length, left.mode) <
+           std::tie(right.range.offset, right.range.length, right.mode);
+  }
+};
+using LockSet = absl::btree_multiset<locking::RangeLock, LockOrder>;
 
 // A lock request of a durable handle.
 struct LockChange {
@@ -28,7 +40,9 @@ struct LockChange {
     return !elements.empty() && (elements[0].flags & files::LockElement::kUnlock) != 0;
   }
   // Adds its ranges to `locks`, or removes those that are there.
-  void ApplyTo(std::vector<locking::RangeLock>& locks) const;
+  void ApplyTo(LockSet& locks) const;
+  // Without elements, it has failed, and erases the number of its sequence index.
+  void Encode(proto::durable::LockChange& message) const;
 
   std::span<const files::LockElement> elements;
   LockSequence sequence;
@@ -58,6 +72,12 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
            HasAny(claim->open.mode.access, locking::Access::kWrite);
   }
 
+  // Keeps it from reconnecting. The first cause counts.
+  void MarkDiscarded(HandleEnd cause) {
+    is_discarded = true;
+    end_cause = end_cause.value_or(cause);
+  }
+
   // Returns true if it stays open when a drain disconnects it.
   bool CanReconnect() const;
   // Returns true if it stays open without a connection, given the cause of its disconnection.
@@ -76,7 +96,7 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   // Returns true if no backup can have its locks.
   bool HasTooManyLocks() const;
   // Returns the locks of its claim, or those that an adoption is going to give that.
-  std::vector<locking::RangeLock> ListLocks() const;
+  LockSet ListLocks() const;
 
   // Copies the present paths of `handle` to `durability`.
   void UpdatePaths(const files::FileService& files);
@@ -84,7 +104,7 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   // Has the answered lock requests and the announced unlocks, and the caching that no break can
   // have ended.
   void ExportBackup(files::FileService& files, Time now, HandleSet& backup);
-  // Returns true if the path or the fixed time has changed since ExportState.
+  // Returns true if a path or the fixed time has changed since ExportState.
   bool IsExportOutdated(const files::FileService& files) const;
 
   HandleId id{};
@@ -93,9 +113,10 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   records::HandleClaim* claim = nullptr;        // Null once it is removed.
   std::optional<FileTime> exported_fixed_time;  // See files::Handle::fixed_modification_time.
   Phase phase = Phase::kAttached;
-  bool is_discarded = false;  // The server is closing it.
-  bool is_moving = false;     // With its connection.
-  bool is_opening = false;    // No break may precede the answer to its create.
+  std::optional<HandleEnd> end_cause;  // Absent for a copy of a handle that continues elsewhere.
+  bool is_discarded = false;           // The server is closing it.
+  bool is_moving = false;              // With its connection.
+  bool is_opening = false;             // No break may precede the answer to its create.
   // This host's cache may have acknowledged writes, so no backup may restore the handle.
   bool has_volatile_writes = false;
   std::uint32_t change_event_count = 0;  // The starts and ends of such changes.
@@ -104,14 +125,17 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   int running_lock_request_count = 0;
   // Those of them whose effect on the claim may be ahead of `durability.lock_sequences`.
   int unsequenced_request_count = 0;
-  // During those: the locks that agree with the sequences. Absent if they are too many.
-  std::optional<std::vector<locking::RangeLock>> answered_locks;
+  // The locks that agree with the sequences: during those requests, and also between them beyond
+  // kMaxResentLockCount. Absent if they are too many.
+  std::optional<LockSet> answered_locks;
   // Those that a backup shows as successful, although they are in progress.
   std::vector<const LockChange*> announced_changes;
 
   std::vector<NodeId> backup_nodes;    // Those that have been sent its latest copy, by rank.
   std::vector<NodeId> outdated_nodes;  // Those that have not confirmed the removal of theirs.
   std::uint32_t backup_version = 0;
+  bool can_append_to_backups = false;     // The cluster version allows that.
+  std::size_t appended_change_count = 0;  // Since its first node has got a whole copy.
   // The first of `backup_nodes` has just joined or returned, and the others are its substitutes.
   bool has_substitute_backups = false;
   // The nodes on whose copies later ones rely, in that order. Each keeps its copy, even an outdated
@@ -120,8 +144,10 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
   std::uint32_t anchor_version = 0;  // Counts the changes of `anchors`.
   int withdrawal_count = 0;          // In progress.
   int caching_withdrawal_count = 0;  // In progress.
-  int acknowledgement_count = 0;     // In progress. Its client has sent its cached writes.
-  bool is_backup_suspended = false;  // During a move, its copies can only be withdrawn.
+  int upgrade_count = 0;  // Opens in progress that are about to give its lease write caching.
+  bool has_exported_write_caching = false;  // In its latest backup.
+  int acknowledgement_count = 0;            // In progress. Its client has sent its cached writes.
+  bool is_backup_suspended = false;         // During a move, its copies can only be withdrawn.
 
   // These exist while it has no connection.
   // Absent until its session's changes have ended. It and each `now` of this class are times of
@@ -138,6 +164,8 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
     return has_imported_locks || (claim->ranges && claim->ranges->HasLocks());
   }
   bool DeletesFile() const;
+  // Returns the target of a rename in progress, or an empty string.
+  std::string GetNextPath() const;
   // Returns true if each request that conflicts with it breaks its lease first.
   bool CanYieldToConflicts() const;
   Duration GetGracePeriod() const;
@@ -145,6 +173,12 @@ struct DurableHandle : std::enable_shared_from_this<DurableHandle> {
 
 using DurableHandlePointer = std::shared_ptr<DurableHandle>;
 using HandleFilter = absl::FunctionRef<bool(const Durability&)>;
+
+// Moves the `lock_changes` of `backup` into its handle's state.
+void ApplyLockChanges(HandleSet& backup);
+
+// Returns the path by which a client of `tree` names a link, or nullopt if that is outside of it.
+std::optional<std::string> FindClientPath(const files::Tree& tree, std::string_view link_path);
 
 // Requires: `handle` has a lease.
 void EncodeLease(const records::HandleClaim& handle, proto::handover::Lease& message);

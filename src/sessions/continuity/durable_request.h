@@ -17,9 +17,12 @@ inline constexpr Duration kGracePeriod = 14s;
 // For which a persistent handle is enforced after its node's last heartbeat. That leaves 3 s of the
 // time within which a dead node's locks are released.
 inline constexpr Duration kEnforcementPeriod = 12s;
-// Each change of a lock sends all of them to the backup. A durable handle with more has none, and a
+// Up to this many locks, each change sends all of them to the backup, and beyond it only itself.
+// Before cluster version 5, a durable handle with more has no backup.
+inline constexpr std::size_t kMaxResentLockCount = 256;
+// A guard compares each lock before each operation. A durable handle with more has no backup, and a
 // persistent one gets no more.
-inline constexpr std::size_t kMaxDurableLockCount = 256;
+inline constexpr std::size_t kMaxDurableLockCount = 65536;
 inline constexpr std::size_t kMaxPersistentLockCount = 4096;
 
 // Asks that a handle outlive its connection. It gets that only with handle caching, or if it

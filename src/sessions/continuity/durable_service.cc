@@ -6,6 +6,7 @@
 #include "files/io/cache_owners.h"
 #include "identity/names.h"
 #include "records/master/backup_bypass.h"
+#include "records/origin/link_propagator.h"
 
 namespace godwit::sessions {
 namespace {
@@ -35,6 +36,8 @@ DurableService::DurableService(Environment environment, const membership::NodeLe
         table_.HandleChange(dead_nodes);
         store_.HandleDeadNodes(dead_nodes);
       });
+  files.GetLockService().GetLinkPropagator().SetBackupUpdater(
+      std::bind_front(&DurableTable::StoreLinks, &table_));
   files.GetLockService().GetBackupBypass().SetBypassHandler(
       [this](NodeId node) { poll_.BypassMember(node); });
   files.GetLockService().GetLeases().SetDisconnectionPredicate(
@@ -92,7 +95,7 @@ Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
   const auto is_state_selected = [&](const HandleState& state) {
     return is_selected(state.durability(), state.claim().key().inode());
   };
-  store_.RemoveOrphans(is_state_selected);
+  store_.RemoveOrphans(is_state_selected, HandleEnd::kInstance);
   for (const Member member : poll_.GetView().evicted) {
     if (store_.HasBackupFrom(member.id, is_state_selected)) response.set_has_instance_backup(true);
   }
@@ -103,8 +106,8 @@ Task<> DurableService::ServeCloseInstance(NodeId sender, Message request) {
     while (handle->is_moving && handle->claim != nullptr)
       co_await SleepFor(environment_.scheduler, kPollInterval);
     if (handle->claim == nullptr) continue;
-    handle->is_discarded = true;
-    table_.Discard(id);
+    handle->MarkDiscarded(HandleEnd::kInstance);
+    table_.Discard(id, HandleEnd::kInstance);
     if (handle->phase == Phase::kAttached) {
       co_await table_.GetBackups().Withdraw(handle);
       if (handle->claim != nullptr) co_await close_handle_(handle->claim->session, id);

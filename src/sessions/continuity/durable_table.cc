@@ -102,6 +102,7 @@ DurableHandlePointer DurableTable::ImportLiveHandle(HandleId id, Durability dura
 void DurableTable::EndMove(DurableHandle& handle) {
   handle.is_moving = handle.is_backup_suspended = false;
   backups_.Store(handle);
+  backups_.ScheduleImmediateReplication(handle);  // A move is no change of the handle.
 }
 
 void DurableTable::StoreBackups(const records::HandleClaim& claim) {
@@ -114,12 +115,38 @@ void DurableTable::StoreBackups(const records::HandleClaim& claim) {
   }
 }
 
-Task<> DurableTable::WithdrawBackups(const records::HandleClaim& claim) {
-  const std::vector<DurableHandlePointer> handles = ListRelatedHandles(claim, nullptr);
-  if (std::ranges::any_of(handles,
-                          [](const auto& each) { return each->durability.is_persistent(); }))
+Task<> DurableTable::PrepareWriteCaching(const records::HandleClaim& claim,
+                                         records::LeaseRequest request) {
+  std::vector<DurableHandlePointer> handles =
+      ListRelatedHandles(*GetLeases().FindHandle(*request.key), nullptr);
+  std::erase_if(handles, [](const auto& each) { return !each->HasBackup(); });
+  if (std::ranges::any_of(handles, [](auto& each) { return each->durability.is_persistent(); }))
     co_return;
-  for (const DurableHandlePointer& handle : handles) co_await backups_.Withdraw(handle);
+  const auto set_allowed = [](const DurableHandle& handle, bool is_allowed) {
+    LeaseTable::SetBackedUp(*handle.claim, !is_allowed, LeaseTable::IsBackedUp(*handle.claim));
+  };
+  for (const DurableHandlePointer& handle : handles) set_allowed(*handle, true);
+  const bool would_be_granted = records::WouldCacheWrites(GetLeases(), claim, request);
+  for (const DurableHandlePointer& handle : handles) set_allowed(*handle, false);
+  if (!would_be_granted) co_return;
+
+  std::vector<std::uint32_t> versions;
+  for (const DurableHandlePointer& handle : handles) {
+    ++handle->upgrade_count;
+    backups_.Store(*handle);
+    versions.push_back(handle->backup_version);
+  }
+  co_await backups_.ConfirmChanges(handles);
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    const DurableHandlePointer& handle = handles[index];
+    --handle->upgrade_count;
+    if (handle->claim != nullptr && handle->backup_version == versions[index] &&
+        handle->has_exported_write_caching) {
+      set_allowed(*handle, true);
+    }
+    // That follows the grant or its refusal, and ends the permission.
+    environment_.scheduler.Post([this, handle] { backups_.Store(*handle); });
+  }
 }
 
 Task<> DurableTable::SynchronizeBackups(const records::HandleClaim& claim,
@@ -136,14 +163,16 @@ Task<> DurableTable::UpdateBackups(const records::HandleClaim& claim, DurableHan
   }
 }
 
-Task<> DurableTable::StorePaths(const records::HandleClaim& claim, std::string_view next_path) {
+Task<> DurableTable::StoreLinks(const records::FileClaims& file) {
   std::vector<DurableHandlePointer> handles;
-  for (const records::HandleClaim& other : claim.file->handles) {
+  for (const records::HandleClaim& other : file.handles) {
     const auto id = ids_by_claim_.find(&other);
     if (id == ids_by_claim_.end()) continue;
     const DurableHandlePointer handle = Find(id->second);
-    handle->durability.set_next_path(std::string(next_path));
-    if (!handle->HasBackup() || (next_path.empty() && !handle->IsExportOutdated(files_))) continue;
+    if (handle->is_backup_suspended || !handle->IsRestorable() ||
+        (!handle->backup_nodes.empty() && !handle->IsExportOutdated(files_))) {
+      continue;
+    }
     backups_.Store(*handle);
     handles.push_back(handle);
   }
@@ -180,7 +209,9 @@ bool DurableTable::Disconnect(const DurableHandlePointer& handle, bool is_draine
   return true;
 }
 
-void DurableTable::Remove(DurableHandle& handle) {
+void DurableTable::Remove(DurableHandle& handle, std::optional<HandleEnd> cause) {
+  if (cause && handle.durability.timeout() != 0)
+    CountHandleEnd(environment_.counters, handle.end_cause.value_or(*cause));
   backups_.Abandon(handle);
   EndReplay(handle);
   ids_by_claim_.erase(std::exchange(handle.claim, nullptr));
@@ -319,14 +350,17 @@ void DurableTable::CompleteImport(std::span<const DurableHandlePointer> handles)
     files::HandleTransfer::CompleteAdoption(*handle->handle);
     records::NoteLockRequest(GetLeases(), handle->claim->file->key);
   }
-  for (const DurableHandlePointer& handle : handles) Settle(handle);
+  for (const DurableHandlePointer& handle : handles) {
+    Settle(handle);
+    if (!handle->has_restored_lease) backups_.ScheduleImmediateReplication(*handle);
+  }
 }
 
 void DurableTable::DiscardCopies(std::span<const DurableHandlePointer> handles) {
   for (const DurableHandlePointer& handle : handles) {
     records::HandleClaim& claim = *handle->claim;
     handle->is_discarded = false;
-    Remove(*handle);
+    Remove(*handle, std::nullopt);
     records::RemoveMovedHandle(GetLeases(), claim);
   }
   for (const DurableHandlePointer& handle : handles) {
@@ -334,35 +368,27 @@ void DurableTable::DiscardCopies(std::span<const DurableHandlePointer> handles) 
   }
 }
 
-void DurableTable::Discard(HandleId id) {
+void DurableTable::Discard(HandleId id, HandleEnd cause) {
   const DurableHandlePointer handle = Find(id);
   if (!handle || handle->phase == Phase::kAttached) return;
-  handle->is_discarded = true;
+  handle->MarkDiscarded(cause);
   if (handle->phase != Phase::kDisconnected) return;
   handle->phase = Phase::kBusy;
   environment_.scheduler.Post([this, handle] { Settle(handle); });
 }
 
-void DurableTable::DiscardWithCause(HandleId id, std::string_view cause) {
-  const DurableHandlePointer handle = Find(id);
-  if (handle && handle->phase != Phase::kAttached && !handle->is_discarded)
-    environment_.counters.Increment(cause);
-  Discard(id);
-}
-
 void DurableTable::HandleBreak(HandleId id) {
   const DurableHandlePointer handle = Find(id);
   if (!handle || !SurvivesBreak(*handle, environment_.serving_clock.GetTime()))
-    return DiscardWithCause(id, "durable.lost.break");
+    return Discard(id, HandleEnd::kBreak);
   tasks_.Spawn(WatchBreak(handle));
 }
 
 void DurableTable::DiscardHandles(HandleFilter filter) {
   for (const auto& [id, handle] : handles_) {
     if (!filter(handle->durability)) continue;
-    if (!std::exchange(handle->is_discarded, true))
-      environment_.counters.Increment("durable.lost.administrator");
-    Discard(id);
+    handle->MarkDiscarded(HandleEnd::kAdministrator);
+    Discard(id, HandleEnd::kAdministrator);
   }
 }
 
@@ -425,6 +451,7 @@ DurableHandlePointer DurableTable::Insert(HandleId id, Durability durability,
   handle->id = id;
   handle->durability = std::move(durability);
   handle->claim = &claim;
+  handle->can_append_to_backups = backups_.CanAppendToBackups();
   handles_.emplace(id, handle);
   ids_by_claim_[&claim] = id;
   if (handle->durability.is_persistent()) backups_.AdjustPersistentHandleCount(1);
@@ -441,7 +468,7 @@ bool DurableTable::EndBreak(DurableHandle& handle) {
     if (!records::RetainOnlyHandleCaching(GetLeases(), entry)) return false;
     GetLeases().UpdateFile(entry.file);
   } else if (!SurvivesBreak(handle, environment_.serving_clock.GetTime())) {
-    DiscardWithCause(handle.id, "durable.lost.break");
+    Discard(handle.id, HandleEnd::kBreak);
   } else if (HasAttachedSibling(handle)) {
     return false;
   } else if (HasAny(lease->caching, Caching::kWrite)) {
@@ -484,7 +511,7 @@ void DurableTable::StartExpiryTimer(DurableHandle& handle) {
     if (handle.phase != Phase::kDisconnected) return;
     if (environment_.serving_clock.GetTime() < handle.GetExpiryTime())
       return StartExpiryTimer(handle);
-    DiscardWithCause(handle.id, "durable.lost.timeout");
+    Discard(handle.id, HandleEnd::kTimeout);
   });
 }
 
@@ -506,12 +533,11 @@ Task<> DurableTable::SettleHandle(DurableHandlePointer handle) {
 }
 
 Task<> DurableTable::CloseHandle(DurableHandlePointer handle) {
-  environment_.counters.Increment("durable.discarded");
-  handle->is_discarded = true;
+  handle->MarkDiscarded(HandleEnd::kDisconnection);
   co_await backups_.Withdraw(handle);
   if (handle->MayResendCachedWrites() && !handle->HasRequests())
     co_await files_.GetCacheOwners().RecordLoss(*handle->handle);
-  Remove(*handle);
+  Remove(*handle, handle->end_cause);
   files::Handle& open = *handle->handle;
   files_.AbandonHandle(open);
   if (const Status status = co_await files_.Close(open); status != Status::kSuccess) {

@@ -52,22 +52,24 @@ class DurableTable {
   void EndMove(DurableHandle& handle);
   // Stores the backups of the lease's handles, after a change of the lease.
   void StoreBackups(const records::HandleClaim& claim);
-  // Lets the lease gain write caching, unless it has a persistent handle.
-  Task<> WithdrawBackups(const records::HandleClaim& claim);
+  // Lets the lease of `request` gain write caching with the open `claim`, if that is granted at
+  // once and the lease has no persistent handle. Its backups get that first.
+  Task<> PrepareWriteCaching(const records::HandleClaim& claim, records::LeaseRequest request);
   // These two concern `handle`, which can be null, and the other handles of the lease of `claim`.
   // Completes when those that had no backup have one.
   Task<> SynchronizeBackups(const records::HandleClaim& claim, DurableHandlePointer handle);
   // Completes when their backups have their paths and fixed times.
   Task<> UpdateBackups(const records::HandleClaim& claim, DurableHandlePointer handle);
-  // Surrounds a rename through `claim`: first with its target, and then with an empty `next_path`.
-  // Completes when the backups of all this node's handles of the file have their possible paths.
-  Task<> StorePaths(const records::HandleClaim& claim, std::string_view next_path);
+  // Follows a change of a link by any node, which precedes a rename's storage call. Completes when
+  // the file's restorable handles have backups with their possible paths.
+  Task<> StoreLinks(const records::FileClaims& file);
   // Directly precedes an acknowledgement that gives write caching up.
   Task<> PrepareAcknowledgement(const records::HandleClaim& claim);
   // Makes it busy, or returns false if it must be closed with its session.
   bool Disconnect(const DurableHandlePointer& handle, bool is_drained);
-  // For a close that the client has requested. Any other follows BackupSender::Withdraw.
-  void Remove(DurableHandle& handle);
+  // For a close that the client has requested. Any other follows BackupSender::Withdraw. Counts the
+  // handle's `end_cause`, or else `cause`, which is absent if the handle continues on another node.
+  void Remove(DurableHandle& handle, std::optional<HandleEnd> cause);
 
   // The methods for a busy handle.
 
@@ -91,9 +93,7 @@ class DurableTable {
   void DiscardCopies(std::span<const DurableHandlePointer> handles);
 
   // Closes the handle unless it has a connection. Calls no other module before it returns.
-  void Discard(HandleId id);
-  // Also increments the counter `cause` if that ends the handle.
-  void DiscardWithCause(HandleId id, std::string_view cause);
+  void Discard(HandleId id, HandleEnd cause);
   // For each handle of a lease whose break is sent. Calls no other module before it returns.
   void HandleBreak(HandleId id);
   // Keeps the handles that `filter` selects from reconnecting.

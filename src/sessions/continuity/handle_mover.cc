@@ -23,8 +23,12 @@ constexpr Duration kAcquisitionTimeout = 30s;
 constexpr int kMaxRequestedAdoptionCount = 64;
 constexpr Duration kAdoptionPollInterval = 1ms;
 constexpr Duration kHandOverTimeout = 6s;
+constexpr Duration kOriginTimeout = 15s;  // A silent node is dead by then, unless its fence fails.
 // After this time without an answer, a peer's handles are offered to the others.
 constexpr Duration kAdopterTimeout = 1s;
+constexpr files::AccessMask kAttributeAccess =
+    files::AccessMask::kWriteAttributes | files::AccessMask::kWriteExtendedAttributes |
+    files::AccessMask::kWritePermissions | files::AccessMask::kWriteOwner;
 
 Status CheckAvailable(const DurableHandle& handle, const std::string& user_sid) {
   // A copy says nothing about the other node's handle.
@@ -79,13 +83,16 @@ bool IsSameFile(const files::Handle& open, const HandleState& state) {
          open.identity.birth_time == WallTime(Duration(state.birth_time()));
 }
 
-// Fails with kPending, or with kObjectNameNotFound if no path of the orphan's backup has its file.
+// Fails with kPending, or with kObjectNameNotFound if no path of the orphan has its file.
 Task<Result<files::OpenResult>> OpenOrphanedFile(files::FileService& files, const files::Tree& tree,
-                                                 const HandleState& state) {
+                                                 const HandleSet& set, const HandleState& state) {
   const Durability& durability = state.durability();
-  std::vector<std::string_view> paths{durability.path()};
-  if (!durability.next_path().empty()) paths.emplace_back(durability.next_path());
-  for (const std::string_view path : paths) {
+  std::vector<std::string> paths{durability.path()};
+  if (!durability.next_path().empty()) paths.push_back(durability.next_path());
+  for (const std::string& link_path : set.link_paths()) {
+    if (auto path = FindClientPath(tree, link_path)) paths.push_back(*std::move(path));
+  }
+  for (const std::string& path : paths) {
     const auto opened = co_await OpenForRestoration(files, tree, path, GetIntent(state));
     if (!opened && files::IsTransient(opened.error())) co_return Fail(Status::kPending);
     if (!opened) continue;
@@ -207,7 +214,9 @@ Task<Status> HandleMover::FetchHandle(const Message::Locate& query, Target& targ
     co_return co_await RestoreOrphans(
         holder->first, std::move(*holder->second.mutable_handle_set()), target, nullptr);
   }
-  co_return outcome.silent_members.empty() ? Status::kObjectNameNotFound : Status::kPending;
+  if (!outcome.silent_members.empty()) co_return Status::kPending;
+  if (query.id() != 0) environment_.counters.Increment("durable.not_found");
+  co_return Status::kObjectNameNotFound;
 }
 
 Task<std::optional<Status>> HandleMover::FetchFromMaster(const Message& request, Target& target) {
@@ -265,11 +274,11 @@ Task<Status> HandleMover::RestoreOrphans(NodeId holder, HandleSet set, Target& t
     if (is_named) {
       open = *named_file;
     } else {
-      open = co_await OpenOrphanedFile(files_, *target.tree, state);
+      open = co_await OpenOrphanedFile(files_, *target.tree, set, state);
     }
     if (!open) {
       status = open.error();
-      if (status != Status::kPending) environment_.counters.Increment("durable.lost.path");
+      if (status != Status::kPending) CountHandleEnd(environment_.counters, HandleEnd::kPath);
       break;
     }
     if (!is_named) opens.push_back(open->handle);
@@ -312,10 +321,13 @@ Task<Status> HandleMover::AdoptOrphans(NodeId holder, const HandleSet& set,
   }
   for (const DurableHandlePointer& handle : restored) {
     environment_.counters.Increment("durable.restored");
-    // The writes of the dead node can still be unsynced.
+    // The changes of the dead node can still be unsynced, and no backup records that.
     files::Handle& open = *handle->handle;
-    if (!open.is_directory && HasAccess(open, locking::Access::kWrite))
-      handle->is_discarded |= co_await files_.Flush(open) != Status::kSuccess;
+    open.has_unsynced_attributes = HasAny(open.access, kAttributeAccess);
+    if (!open.is_directory && HasAccess(open, locking::Access::kWrite) &&
+        co_await files_.Flush(open) != Status::kSuccess) {
+      handle->MarkDiscarded(HandleEnd::kStorage);
+    }
     handle->has_moved = handle->has_restored_lease = true;
   }
   table_.CompleteImport(restored);
@@ -362,7 +374,8 @@ Task<Status> HandleMover::AdoptHandles(NodeId holder, HandleSet set,
   environment_.counters.Increment("durable.adopted");
   // This node can have applied a user's removal before the import, and the holder after the yield.
   for (const DurableHandlePointer& handle : handles) {
-    if (!co_await is_owner_active_(handle->durability)) handle->is_discarded = true;
+    if (!co_await is_owner_active_(handle->durability))
+      handle->MarkDiscarded(HandleEnd::kAdministrator);
   }
   for (const DurableHandlePointer& handle : handles) handle->has_moved = true;
   table_.CompleteImport(handles);
@@ -431,7 +444,9 @@ Task<> HandleMover::ServeCommit(NodeId sender, Message request) {
     for (const DurableHandlePointer& handle : *handles) handle->phase = Phase::kBusy;
     table_.GetBackups().StoreForDestination(*handles, sender);
     co_await table_.GetBackups().ConfirmChanges(*handles);
-    response.set_is_yielded(IsUnchanged(set, *handles) && poll_.IsLive(*destination));
+    // A break can have replaced the backups that name the destination.
+    response.set_is_yielded(IsUnchanged(set, *handles) && poll_.IsLive(*destination) &&
+                            std::ranges::all_of(*handles, &DurableHandle::is_backup_suspended));
     for (const DurableHandlePointer& handle : *handles) {
       if (response.is_yielded()) {
         table_.CountDeparture(*handle);
@@ -496,6 +511,27 @@ Task<> HandleMover::HandOverHandles(std::vector<NodeId> peers, bool is_stopping)
       break;
     co_await SleepFor(scheduler, kAdoptionPollInterval);
   }
+  if (is_stopping && !peers.empty()) co_await WaitForBackupOrigins();
+}
+
+Task<> HandleMover::WaitForBackupOrigins() {
+  Scheduler& scheduler = environment_.scheduler;
+  const Time deadline = scheduler.GetTime() + kOriginTimeout;
+  const auto ask_members = [this] {
+    return poll_.AskMembers([](NodeId) { return Message(); }, kLocateTimeout);
+  };
+  const auto has_backups = [this](Member member) { return backups_.HasBackups(member.id); };
+  while (std::ranges::any_of(poll_.GetLiveMembers(), has_backups) &&
+         scheduler.GetTime() < deadline) {
+    const DurablePoll::Outcome outcome = co_await ask_members();
+    if (std::ranges::none_of(outcome.silent_members, has_backups)) break;
+  }
+  if (!backups_.HasOrphans()) co_return;
+  while (files_.GetLockService().GetOrphanGuards().HasUnsentCopies() &&
+         scheduler.GetTime() < deadline)
+    co_await SleepFor(scheduler, kAdoptionPollInterval);
+  co_await SleepFor(scheduler, kAdoptionPollInterval);  // The records' outbox is sent.
+  std::ignore = co_await ask_members();                 // It follows the copies on each link.
 }
 
 bool HandleMover::OfferHandles(std::vector<NodeId> peers) {

@@ -112,6 +112,9 @@ class HandleMover {
   // Returns true if `set` has the present state of `handles`.
   static bool IsUnchanged(const HandleSet& set, std::span<const DurableHandlePointer> handles);
 
+  // For a stop. Completes when each node with backups here has answered, and so can store them
+  // elsewhere, or has died, and their guards have copies. Takes a limited time.
+  Task<> WaitForBackupOrigins();
   // Returns true if no handle remains that one of `peers` could still adopt.
   bool OfferHandles(std::vector<NodeId> peers);
   Task<> RequestAdoption(NodeId peer, Message request);

@@ -232,7 +232,7 @@ void SessionTransfer::YieldSession(Session& session, NodeId destination) {
 
 void SessionTransfer::DiscardSession(Session& session, const std::string& new_server_address) {
   for (const auto& [id, entry] : session.handles_.GetEntries()) {
-    if (entry.durable) GetDurableTable().Remove(*entry.durable);
+    if (entry.durable) GetDurableTable().Remove(*entry.durable, std::nullopt);
     records::LeaseTable::SetProvisional(*entry.handle->claim, false);
     records::RemoveMovedHandle(GetLeases(), GetDataClaim(*entry.handle));
   }
@@ -415,7 +415,7 @@ Task<> SessionTransfer::DisconnectInterruptedSessions(std::vector<SessionPointer
     // The source can have sent breaks that the destination does not know. None has ended write
     // caching, unless it had begun before the commit.
     if (HasAny(lease->caching, records::Caching::kWrite)) {
-      handle->is_discarded = lease->is_breaking;
+      if (lease->is_breaking) handle->MarkDiscarded(HandleEnd::kBreak);
     } else if (lease->caching != records::Caching::kNone) {
       GetLeases().EndCaching(*handle->claim);
     }
@@ -430,7 +430,10 @@ Task<> SessionTransfer::DisconnectInterruptedSessions(std::vector<SessionPointer
       const HandleTable::Entry& entry = session->handles_.GetEntry(id);
       records::LeaseTable::SetProvisional(*entry.handle->claim, false);
       if (entry.durable && entry.durable->CanReconnect()) continue;
-      if (entry.durable) GetDurableTable().Remove(*entry.durable);
+      if (DurableHandle* const durable = entry.durable.get()) {
+        GetDurableTable().Remove(
+            *durable, durable->is_discarded ? durable->end_cause : HandleEnd::kDisconnection);
+      }
       records::RemoveMovedHandle(GetLeases(), GetDataClaim(*entry.handle));
       handles_.DiscardHandle(session->handles_.Remove(id));
     }

@@ -3,6 +3,7 @@
 import errno
 import os
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -100,6 +101,32 @@ def test_handle_that_a_plain_sibling_has_renamed_survives_its_node(fresh_cluster
     fresh_cluster.kill_node(0)
     client = connect_leasing(fresh_cluster, 1)
     assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+
+
+def test_handle_survives_a_crash_after_another_clients_rename(
+        fresh_cluster, connect_leasing, connect):
+    old_client = connect_leasing(fresh_cluster, 0)
+    handle = old_client.open_durable("file", "RH")
+    with ThreadPoolExecutor() as executor:
+        rename = executor.submit(connect(fresh_cluster, 2).rename, "data", "file", "new")
+        old_client.acknowledge_break(old_client.receive_break())
+        rename.result()
+    fresh_cluster.kill_node(0)
+    client = connect_leasing(fresh_cluster, 1)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+
+
+def test_handle_with_300_locks_survives_a_crash(fresh_cluster, connect_leasing):
+    old_client = connect_leasing(fresh_cluster, 0)
+    handle = old_client.open_durable("file")
+    for offset in range(300):
+        assert old_client.lock_range(handle.file_id, offset, 1) == Status.SUCCESS
+    fresh_cluster.kill_node(0)
+    client = connect_leasing(fresh_cluster, 1)
+    restored = client.reconnect_handle("file", handle)
+    assert restored.status == Status.SUCCESS
+    statuses = [client.lock_range(restored.file_id, offset, 1) for offset in range(301)]
+    assert statuses == [Status.LOCK_NOT_GRANTED] * 300 + [Status.SUCCESS]
 
 
 def test_undeleted_handle_survives_its_node(fresh_cluster, connect_leasing):

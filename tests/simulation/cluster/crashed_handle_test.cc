@@ -269,14 +269,17 @@ class PersistentCluster : sessions::ClientLink {
         {.create_id = fmt::format("{}{}", path, lease != nullptr), .is_persistent = true});
   }
 
-  Status ChangeLock(sessions::Session& session, sessions::HandleId id, std::uint32_t flags) {
-    const LockElement element{{0, 1}, flags};
+  Status ChangeLock(sessions::Session& session, sessions::HandleId id, std::uint32_t flags,
+                    std::uint64_t offset = 0) {
+    const LockElement element{{offset, 1}, flags};
     const auto version =
         simulation.RunTask(session.GetLocks().ChangeLocks(id, {&element, 1}, {}, {}));
     return version ? Status::kSuccess : version.error();
   }
 
-  void DelayRestart(int node) { cluster_.DelayRestart(static_cast<NodeId>(node), 60s); }
+  void DelayRestart(int node, Duration delay = 60s) {
+    cluster_.DelayRestart(static_cast<NodeId>(node), delay);
+  }
   void Kill(int node) {
     DelayRestart(node);
     daemons[node]->Kill();
@@ -287,6 +290,7 @@ class PersistentCluster : sessions::ClientLink {
     });
   }
   std::uint64_t GetCount(const std::string& name) { return cluster_.SumCounters()[name]; }
+  auto GetCounts() { return cluster_.SumCounters(); }
   void FailFenceAgentFor(Duration duration) { cluster_.FailFenceAgentFor(duration); }
   void WaitForDeath(int node) {
     ASSERT_TRUE(
@@ -558,6 +562,332 @@ TEST_F(RestorationTest, HandleSurvivesACrashDuringARenameThroughAnotherHandle) {
     }
     owner = nullptr;
   }
+}
+
+TEST_F(RestorationTest, HandleSurvivesACrashAtAnyStepOfAnotherClientsRename) {
+  // The last delay lets the rename end, and the first lets it start after the death.
+  for (Duration delay{}; delay < 60ms; delay += 3ms) {
+    SCOPED_TRACE(fmt::format("delay={}ms", delay / 1ms));
+    owner = nullptr;
+    documents.clear();
+    StartCluster(CreateCrashScenario());
+    for (int index = 0; index < 8; ++index)
+      documents.push_back(OpenDocument(index, {.is_persistent = true}));
+    const sessions::SessionPointer renamer = cluster->Connect(delay / 3ms % 2 == 0 ? 0 : 3);
+    std::deque<std::string> paths;
+    std::deque<Future<Status>> renames;
+    for (const Document& document : documents) {
+      renames.emplace_back(renamer->GetOperations().AddName(
+          kCrashedTreeId, document.path, {.path = paths.emplace_back(document.path + ".new")}));
+    }
+    cluster->simulation.RunFor(delay);
+    CrashOwnersNode();
+    cluster->simulation.RunFor(1s);
+    for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+    cluster->simulation.RunFor(1s);  // An enforced guard delays a rename.
+    for (Future<Status>& rename : renames) EXPECT_EQ(rename.GetResult(), Status::kSuccess);
+  }
+}
+
+TEST_F(RestorationTest, OrphanFollowsRenamesAfterTheCrash) {
+  StartCluster(CreateCrashScenario());
+  for (int index = 0; index < kDocumentCount; ++index)
+    documents.push_back(OpenDocument(index, {false, Caching::kRead | Caching::kHandle}));
+  cluster->simulation.RunFor(100ms);
+  cluster->DelayRestart(1, 20s);
+  cluster->daemons[1]->Kill();
+  cluster->WaitForDeath(1);
+  owner = cluster->Connect(2);
+  const sessions::SessionPointer renamer = cluster->Connect(0);
+  for (const Document& document : documents) {
+    for (std::string path = document.path; path.size() < 12; path += "x") {
+      ASSERT_EQ(RunTask(renamer->GetOperations().AddName(kCrashedTreeId, path, {path + "x"})),
+                Status::kSuccess);
+    }
+  }
+  ASSERT_TRUE(cluster->simulation.RunUntil([this] { return cluster->HasAdmitted(1); }, 30s));
+  cluster->simulation.RunFor(100ms);  // Some guards have moved to that node.
+  for (const Document& document : documents) {
+    const auto file = RunTask(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    ASSERT_TRUE(file);
+    EXPECT_EQ(file->lease.value().caching, Caching::kNone);
+  }
+}
+
+TEST_F(RestorationTest, HandleSurvivesACrashAfterAnotherClientsCancelledDeletion) {
+  StartCluster();
+  const Document document = OpenDocument(0, {true, Caching::kRead | Caching::kHandle});
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  const sessions::HandleId id = OpenPlainHandle(*colleague, document.path);
+  Future deletion(colleague->GetOperations().SetDeletePending(id, true));
+  cluster->simulation.RunFor(100ms);
+  ASSERT_TRUE(
+      owner->GetClientCaches().AcknowledgeBreak(*document.request.lease_key, Caching::kRead));
+  cluster->simulation.RunFor(100ms);
+  ASSERT_EQ(deletion.GetResult(), Status::kSuccess);
+  ASSERT_EQ(RunTask(colleague->GetOperations().SetDeletePending(id, false)), Status::kSuccess);
+  CrashOwnersNode();
+  EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, OnlyTheDeletionOfItsOwnLinkEndsAnOrphan) {
+  StartCluster();
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  sessions::FileOperations& operations = colleague->GetOperations();
+  for (int index = 0; index < 2; ++index) {
+    const Document& document = documents.emplace_back(OpenDocument(index, {.is_persistent = true}));
+    ASSERT_EQ(RunTask(operations.AddName(kCrashedTreeId, document.path,
+                                         {.path = document.path + ".link", .is_link = true})),
+              Status::kSuccess);
+  }
+  CrashOwnersNode();
+  ASSERT_EQ(RunTask(operations.DeletePath(kCrashedTreeId, "0.link")), Status::kSuccess);
+  ASSERT_EQ(RunTask(operations.DeletePath(kCrashedTreeId, "1")), Status::kSuccess);
+  EXPECT_EQ(cluster->GetCount("durable.lost.conflict"), 1);
+  EXPECT_EQ(Reconnect(documents[0]), Status::kSuccess);
+  EXPECT_EQ(Reconnect(documents[1]), Status::kObjectNameNotFound);
+}
+
+TEST_F(RestorationTest, HandleSurvivesACrashDuringAnOpenThatAsksForWriteCaching) {
+  int answered_count = 0;
+  for (Duration delay{}; delay < 16ms; delay += 1ms) {
+    SCOPED_TRACE(fmt::format("delay={}ms", delay / 1ms));
+    owner = nullptr;
+    StartCluster(CreateCrashScenario());
+    const Document document = OpenDocument(0, {false, Caching::kRead | Caching::kHandle});
+    cluster->simulation.RunFor(100ms);
+    const records::LeaseRequest lease{.key = document.request.lease_key, .caching = Caching::kAll};
+    const sessions::SessionPointer session = owner;
+    Future second(session->GetOpener().Open(kCrashedTreeId, document.path,
+                                            {.access = kDocumentAccess, .lease = &lease}));
+    cluster->simulation.RunFor(delay);
+    cluster->daemons[1]->GetProcess().Pause();
+    cluster->simulation.RunFor(10ms);
+    CrashOwnersNode();
+    const auto file = RunTask(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    ASSERT_TRUE(file);
+    if (!second.IsReady()) continue;
+    EXPECT_EQ(second.GetResult().value().lease.value().caching, Caching::kAll);
+    EXPECT_EQ(file->lease.value().caching, Caching::kAll);
+    ++answered_count;
+  }
+  EXPECT_GT(answered_count, 0);
+}
+
+TEST_F(RestorationTest, ReplayOfAPersistentOpenAwaitsItsBackup) {
+  StartCluster();
+  auto& table = cluster->daemons[1]->GetNode().GetSessionManager().GetDurableService().GetTable();
+  Future original(cluster->Open(*owner, "file"));
+  ASSERT_TRUE(cluster->simulation.RunUntil([&] { return !table.IsEmpty(); }, 1s));
+  const NodeId backup_node = table.Find(table.ListHandleIds().front())->backup_nodes.at(0);
+  cluster->simulation.GetNetwork().HoldLink(backup_node, NodeId{1});
+  const auto replay_open = [this] {
+    return RunTask(owner->GetDurableOpener().Open(
+        kCrashedTreeId, "file", {},
+        {.create_id = "filefalse", .is_replay = true, .is_persistent = true}));
+  };
+  EXPECT_EQ(replay_open(), Fail(Status::kRetry));
+  cluster->simulation.GetNetwork().ReleaseLink(backup_node, NodeId{1});
+  ASSERT_TRUE(cluster->simulation.RunUntil([&] { return original.IsReady(); }, 1s));
+  EXPECT_EQ(replay_open().value().handle_id, original.GetResult().value().handle_id);
+}
+
+// Some moves await node 4, which is to keep a backup for their destination, when the breaks arrive.
+TEST_F(RestorationTest, BreakDuringTheMoveOfADisconnectedHandleKeepsItsBackup) {
+  StartCluster(CreateCrashScenario(5));
+  const sessions::SessionPointer writer = cluster->Connect(0);
+  std::vector<sessions::HandleId> writer_ids;
+  for (int index = 0; index < 3 * kDocumentCount; ++index) {
+    writer_ids.push_back(OpenPlainHandle(*writer, fmt::to_string(index)));
+    documents.push_back(OpenDocument(index, {true, Caching::kRead | Caching::kHandle}));
+  }
+  cluster->daemons[1]->GetNode().GetSessionManager().AbandonSession(*owner);
+  const sessions::SessionPointer session = cluster->Connect(2);
+  cluster->simulation.RunFor(100ms);
+  cluster->simulation.GetNetwork().HoldLink(NodeId{4}, NodeId{1});
+  std::deque<Future<Result<sessions::OpenedFile>>> files;
+  for (const Document& document : documents) {
+    files.emplace_back(
+        session->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+  }
+  cluster->simulation.RunFor(150ms);
+  std::deque<Future<Status>> changes;
+  for (const sessions::HandleId id : writer_ids)
+    changes.emplace_back(writer->GetOperations().CallOnHandle(id, &files::FileService::SetSize, 1));
+  cluster->simulation.RunFor(50ms);
+  CrashOwnersNode();
+  cluster->simulation.RunFor(2s);
+  for (auto& file : files) EXPECT_TRUE(file.GetResult());
+}
+
+TEST_F(RestorationTest, CloseOfARestoredHandleSyncsItsAttributes) {
+  StartCluster();
+  const Document document =
+      OpenFile("file", 0, {.is_persistent = true}, AccessMask::kWriteAttributes);
+  ASSERT_EQ(RunTask(owner->GetOperations().CallOnHandle(
+                document.request.handle_id, &files::FileService::SetAttributes,
+                files::AttributeUpdate{.modification_time = FileTime()})),
+            Status::kSuccess);
+  CrashOwnersNode();
+  int sync_count = 0;
+  const auto counter = cluster->simulation.StallStorage([&](const FileCall& call) {
+    sync_count += int{call.path.ends_with("/file") && call.operation == FileOperation::kSync};
+    return false;
+  });
+  ASSERT_EQ(Reconnect(document), Status::kSuccess);
+  ASSERT_EQ(RunTask(owner->GetCloser().Close(document.request.handle_id)), Status::kSuccess);
+  cluster->simulation.EndStall(counter);
+  EXPECT_GT(sync_count, 0);
+}
+
+// Random requests cross kMaxResentLockCount in both directions, beside a request that waits.
+TEST_F(RestorationTest, HandleWithManyLocksIsRestoredWithExactlyThose) {
+  constexpr std::uint64_t kOffsetCount = 600;
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    owner = nullptr;
+    StartCluster(CreateCrashScenario());
+    Random random(seed);
+    const sessions::SessionPointer colleague = cluster->Connect(0);
+    const sessions::HandleId colleague_id = OpenPlainHandle(*colleague, "0");
+    const Document document = OpenDocument(0, {seed % 2 == 0, Caching::kRead | Caching::kHandle});
+    const LockElement foreign{{kOffsetCount, 1}, LockElement::kExclusive};
+    ASSERT_TRUE(RunTask(colleague->GetLocks().ChangeLocks(colleague_id, {&foreign, 1})));
+    const sessions::SessionPointer session = owner;
+    std::optional<Future<Result<Version>>> waiter;
+    if (seed % 4 >= 2) {
+      waiter.emplace(session->GetLocks().ChangeLocks(
+          document.request.handle_id, {&foreign, 1},
+          sessions::WaitOptions{sessions::RequestId{1}, std::nullopt, [] {}}));
+    }
+    std::uint32_t request_count = 0;
+    const auto change_lock = [&](std::uint64_t offset, std::uint32_t flags) {
+      const LockElement element{{offset, 1}, flags};
+      ++request_count;
+      return RunTask(owner->GetLocks().ChangeLocks(document.request.handle_id, {&element, 1}, {},
+                                                   {1 + request_count % 3, request_count % 16}))
+          .has_value();
+    };
+    constexpr std::uint32_t kSharedLock = LockElement::kShared | LockElement::kFailImmediately;
+    std::vector<int> lock_counts(kOffsetCount);
+    for (const double lock_probability : {0.9, 0.1, 0.1, 0.1, 0.9, 0.5}) {
+      for (int count = 0; count < 500; ++count) {
+        const std::uint64_t offset = random.DrawBelow(kOffsetCount);
+        if (count % 50 == 0) {
+          ASSERT_FALSE(change_lock(kOffsetCount, kImmediateLock));
+        } else if (random.DrawBool(lock_probability)) {
+          ASSERT_TRUE(change_lock(offset, kSharedLock));
+          ++lock_counts[offset];
+        } else if (lock_counts[offset] > 0 || count % 20 == 1) {
+          ASSERT_EQ(change_lock(offset, kUnlock), lock_counts[offset] > 0);
+          lock_counts[offset] -= int{lock_counts[offset] > 0};
+        }
+      }
+      if (seed >= 4) cluster->simulation.RunFor(4s);  // It gets further backups.
+    }
+    ASSERT_TRUE(change_lock(0, kSharedLock));
+    ++lock_counts[0];
+    EXPECT_GT(cluster->GetCount("durable.appended_lock_changes"), 500);
+    CrashOwnersNode();
+    ASSERT_EQ(Reconnect(document), Status::kSuccess);
+    --request_count;  // The next request is a replay.
+    EXPECT_TRUE(change_lock(0, kSharedLock));
+    for (std::uint64_t offset = 0; offset < kOffsetCount; ++offset) {
+      int released_count = 0;
+      while (cluster->ChangeLock(*owner, document.request.handle_id, kUnlock, offset) ==
+             Status::kSuccess) {
+        ++released_count;
+      }
+      ASSERT_EQ(released_count, lock_counts[offset]) << offset;
+    }
+  }
+}
+
+TEST_F(RestorationTest, StopBesideASilentNodeKeepsThatNodesHandles) {
+  StartCluster();
+  for (int index = 0; index < kDocumentCount; ++index)
+    documents.push_back(OpenDocument(index, {.is_persistent = true}));
+  const int master = ToInteger(cluster->daemons[0]->GetNode().GetView().recovery_master);
+  const int stopped_node = master == 3 ? 4 : 3;
+  cluster->DelayRestart(1);
+  cluster->daemons[1]->GetProcess().Pause();
+  sessions::SessionManager& manager = cluster->daemons[stopped_node]->GetNode().GetSessionManager();
+  RunTask(manager.HandOverDurableHandles({NodeId{0}}, /*is_stopping=*/true));
+  cluster->Kill(stopped_node);
+  cluster->WaitForDeath(1);
+  owner = cluster->Connect(2);
+  for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, OrphanOutlastsAStorageOutage) {
+  StartCluster();
+  const Document document = OpenDocument(0, {.is_persistent = true});
+  CrashOwnersNode();
+  const auto stall = cluster->simulation.StallStorage();
+  cluster->simulation.RunFor(sessions::kDefaultDurableTimeout + 15s);
+  cluster->simulation.EndStall(stall);
+  cluster->simulation.RunFor(5s);
+  EXPECT_EQ(Reconnect(document), Status::kSuccess);
+}
+
+TEST_F(RestorationTest, OrphansExpireOnlyAfterTheReconnectionsHaveEnded) {
+  StartCluster(CreateCrashScenario(3));
+  for (int index = 0; index < 200; ++index)
+    documents.push_back(OpenDocument(index, {.is_persistent = true}));
+  CrashOwnersNode();
+  for (const Document& document : std::span(documents).subspan(1)) {
+    ASSERT_EQ(Reconnect(document), Status::kSuccess);
+    cluster->simulation.RunFor(500ms);
+  }
+  cluster->simulation.RunFor(11s);
+  EXPECT_EQ(Reconnect(documents.front()), Status::kObjectNameNotFound);
+  EXPECT_EQ(cluster->GetCount("durable.lost.timeout"), 1);
+}
+
+TEST_F(RestorationTest, EachEndIsCountedOnceWithItsCause) {
+  StartCluster();
+  sessions::SessionManager& manager = cluster->daemons[1]->GetNode().GetSessionManager();
+  const auto open_document = [this](int index) {
+    owner = cluster->Connect(1);
+    return OpenDocument(index, {false, Caching::kAll}, locking::Access::kRead);
+  };
+  const auto open_writer = [this](int index) {
+    const sessions::SessionPointer colleague = cluster->Connect(0);
+    EXPECT_TRUE(RunTask(colleague->GetOpener().Open(kCrashedTreeId, fmt::to_string(index),
+                                                    {.access = AccessMask::kWriteData})));
+  };
+  const sessions::HandleId id = open_document(0).request.handle_id;
+  ASSERT_EQ(RunTask(owner->GetCloser().Close(id)), Status::kSuccess);
+  open_document(1);
+  ASSERT_EQ(RunTask(owner->GetCloser().CloseTree(kCrashedTreeId)), Status::kSuccess);
+  open_document(2);
+  ASSERT_EQ(RunTask(manager.ForceCloseSession(owner->GetId())), Status::kSuccess);
+  open_document(3);
+  manager.AbandonSession(*owner);
+  open_writer(3);
+  open_document(4);
+  manager.AbandonSession(*owner);
+  const sessions::HandleId deleting_id = open_document(5).request.handle_id;
+  ASSERT_EQ(RunTask(owner->GetOperations().SetDeletePending(deleting_id, true)), Status::kSuccess);
+  manager.AbandonSession(*owner);
+  cluster->simulation.RunFor(sessions::kDefaultDurableTimeout + 1s);
+  for (const int index : {6, 7}) open_document(index);
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  open_writer(6);
+  cluster->simulation.RunFor(sessions::kDefaultDurableTimeout + 15s);
+  auto counts = cluster->GetCounts();
+  std::erase_if(counts, [](const auto& entry) {
+    return entry.first != "durable.closed" && !entry.first.starts_with("durable.lost.");
+  });
+  EXPECT_EQ(counts, (decltype(counts){{"durable.closed", 2},
+                                      {"durable.lost.administrator", 1},
+                                      {"durable.lost.break", 1},
+                                      {"durable.lost.conflict", 1},
+                                      {"durable.lost.disconnection", 1},
+                                      {"durable.lost.timeout", 2}}));
 }
 
 TEST_F(RestorationTest, IdleHandlesKeepThreeBackupsAfterAnotherNodesCrash) {

@@ -219,14 +219,16 @@ class FailbackRun {
     WaitUntil([&] { return simulation_.GetTime() >= end_time; });
   }
 
-  // `rank` is 0 for the destination of the failback, 1 for its source, and more for other nodes.
-  void KillAndVerify(int rank) {
+  // A rank is 0 for the destination of the failback, 1 for its source, and more for other nodes.
+  void KillAndVerify(std::initializer_list<int> ranks) {
     std::vector<NodeId> nodes = cluster_.GetNodeIds();
     std::ranges::sort(nodes, std::greater(), [this](NodeId node) {
       return std::tuple(node == kHomeNode, node == source_, node);
     });
-    cluster_.DelayRestart(nodes[rank], 60s);
-    FindDaemon(nodes[rank]).Kill();
+    for (const int rank : ranks) {
+      cluster_.DelayRestart(nodes[rank], 60s);
+      FindDaemon(nodes[rank]).Kill();
+    }
     RunClients(2 * kSocketTransferTimeout);
     WaitForDesktops();
     auto counters = cluster_.SumCounters();
@@ -285,7 +287,7 @@ class FailbackTest : public testing::TestWithParam<int> {
       FailbackRun run(trial, node_count);
       wait_for_start(run);
       run.RunClients(delay);
-      run.KillAndVerify(GetParam());
+      run.KillAndVerify({GetParam()});
     }
   }
 };
@@ -296,6 +298,13 @@ TEST_P(FailbackTest, HandlesSurviveACrashAtAnyStepOfTheJoin) {
 
 TEST_P(FailbackTest, HandlesSurviveACrashAtAnyStepOfTheMove) {
   SweepKillTimes([](FailbackRun& run) { run.WaitForCounter("handover.connections_frozen"); }, 50ms);
+}
+
+TEST_P(FailbackTest, IdleHandlesSurviveThreeCrashesSoonAfterTheMove) {
+  FailbackRun run(/*seed=*/0, /*node_count=*/6);
+  run.WaitForCounter("handover.address_arrivals");
+  run.RunClients(200ms);
+  run.KillAndVerify({0, GetParam() + 1, GetParam() + 2});
 }
 
 INSTANTIATE_TEST_SUITE_P(Victims, FailbackTest, testing::Range(0, 4));

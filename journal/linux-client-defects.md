@@ -46,7 +46,7 @@ A replay passes if the version is unknown (Kerberos), or if another handle of th
 ## A lock that is sent again and refused
 
 After replacing a handle, the client sends its locks, and ignores a refusal. The node now closes that handle, so the program's next read or write fails. It recognizes the lock as the first request, other than a query, of the thread that opened.
-A lock that another client has taken and released in between goes unnoticed.
+A lock that another client may have had in between [fails the reads and writes under it](bugs/linux-lock-lost-unnoticed.md).
 
 A disconnected handle with write caching can have locks that only its client knows. So a break waits 3 s for its reconnection. The expiry of a Kerberos ticket makes Linux disconnect in the middle of a break.
 
@@ -60,7 +60,7 @@ the file's last change. An open for writing keeps its lease and the defect, beca
 | Defect | What was tried |
 |---|---|
 | 6.12 buffers a write without a lease, and an unlock does not send it. Two mounts that update a file under locks lose updates, which probably also explains a malformed SQLite database. Samba shows the same | A break at the unlock would send the pages, but its acknowledgement needs a semaphore that the unlocking thread holds. Answering the unlock before the release would refuse other clients' later locks. `cache=none` passes |
-| 6.12 follows a write with `O_SYNC` to an uncached page with a write of the whole page, which has zeros elsewhere. Samba shows the same | It does so without a lease too, and that write equals a correct one. `cache=none` passes |
+| 6.12 follows a write with `O_SYNC` to an uncached page with a write of the whole page, which has zeros elsewhere. Samba shows the same | It does so without a lease too. The node [refuses that write](bugs/linux-6-12-corrupts-cached-files.md), so the program gets an error. `cache=none` passes |
 | A listing in progress ends early at a disconnection, without an error. Samba shows the same | The client does not reconnect a directory, and takes any error of its next query for the end |
 | A client without a new Kerberos ticket disconnects at the expiry, and loses its locks after 14 s | It renews a ticket only by disconnecting, so it needs that status, and then equals a dead client. Its descriptor now fails if the lock is still taken |
-| `nolease`, a second thread's open, a mapping without a lease, and a direct change after the writer's own write and a crash | The requests equal those of a correct case; see [Linux's lost handles](linux-lost-handles.md#limits). The probe above needs a lease key, and both threads have a handle |
+| `nolease`, a second thread's open, and a dirty mapped page without a lease | The requests equal those of a correct case; see [Linux's lost handles](linux-lost-handles.md#limits). The probe above needs a lease key, and both threads have a handle |

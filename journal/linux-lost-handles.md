@@ -57,7 +57,7 @@ write caching and an entry that says that it has none. Now the flush simply over
 
 A direct change on the storage marks nothing. So an entry has the file's size and modification time from the grant to its owner's first change, and again once a node has closed the lost handle or has stopped.
 The first version omitted the former to save calls. An independent reviewer (a model) showed that a file that was restored during an outage then lost against the old pages, which 0.3.0 had refused.
-If a crash follows the owner's own write, a direct change goes unnoticed, as it does under a lease. 0.3.0 refused every such writer.
+From the owner's own write on, the entry has [a period for its changes](bugs/cached-write-replaces-direct-change.md) instead.
 
 ## An open that overtakes the reconnection
 

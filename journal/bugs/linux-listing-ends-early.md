@@ -7,6 +7,7 @@
 **Cause.** Linux does not reopen a directory's handle, and reports the `FILE_CLOSED` of its next request as the end. A program got
 111 of 3,000 names.
 
-**Open.** Not fixed. Samba gives the same result.
+**Open.** No server can report it. `find_cifs_entry` turns each error of a further query into `ENOENT`, which the C library takes for the end. If that query itself causes the
+reconnection, `smb2_reconnect` fails it before it is sent, so a node cannot continue the listing either. Only a listing that fits the first response is safe.
 
 **Expected failure.** `test_listing_is_complete_or_fails_after_a_crash`.

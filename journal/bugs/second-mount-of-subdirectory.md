@@ -20,5 +20,12 @@ An incomplete search still counted as no match if the capacities differed, as th
 names both choices. A second large volume of one type therefore needs `--file-system-id`. No test can show that two large mounts are distinct: a mount of a
 subtree hides its parents, and FUSE gives no usable source in the mount table. The test is `test_a_deep_mount_of_another_capacity_gets_no_locks_of_its_own`.
 
-**Open.** Nobody can specify the ID of a volume inside a share, so its capacity still decides. Refusing it was the second regression above, and giving it the
-outer mount's ID would confuse the inode numbers of two volumes. The expected failure is `test_nested_mount_of_another_capacity_has_the_same_locks`.
+A volume inside a share kept the comparison of capacities, and so had the same defect. It is now refused after an incomplete search too, because an administrator can
+specify its ID after all: a share of its path gives the ID to its device, and can be removed afterwards. That accepts the second regression above, since the alternative is two holders
+of one lock. It also ends the guess that equal capacities mean one volume. Recorded volumes are not examined again. Two NFS 4 mounts with equal options and different devices need no
+decision, because Linux would have given one file system one device.
+
+Recognizing the volume's ID attribute when a client enters its directory through the other mount would need no search. It was not built: it comes too late for open files and cached entries, and a copy has
+that attribute too.
+
+The tests are `test_nested_mount_of_another_capacity_has_the_same_locks` and `test_a_nested_volume_needs_an_explicit_id_beside_a_mount_that_cannot_be_searched`.

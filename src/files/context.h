@@ -193,7 +193,7 @@ struct Context {
   FileWriter file_writer{locks,          profiler,    handles,      write_order,
                          transfers,      descriptors, cache_owners, reporter,
                          replaced_files, data_jobs,   syncer,       streams};
-  RangeLocker range_locker{locks, profiler, handles};
+  RangeLocker range_locker{locks, profiler, handles, cache_owners};
   NameTransaction::Services transactions{environment.scheduler, storage,  locks,
                                          entry_locks,           resolver, locator,
                                          directory_descriptors, reporter};

@@ -7,6 +7,7 @@
 #include "file_store/client_paths.h"
 #include "files/context.h"
 #include "namespace/intents/cancelled_deletions.h"
+#include "records/leases/lease_grants.h"
 
 namespace godwit::files {
 namespace {
@@ -17,6 +18,21 @@ std::string NormalizeRootPath(std::string path) {
   path.erase(std::ranges::unique(path, is_repeated).begin(), path.end());
   if (path.ends_with('/')) path.pop_back();
   return path;
+}
+
+// A client with write caching sends no locks, so its open counts as one.
+Task<Result<OpenResult>> RecordCachedLocks(Context& context, const records::LeaseRequest& request,
+                                           Task<Result<OpenResult>> open) {
+  Result<OpenResult> result = co_await std::move(open);
+  if (!result || !result->handle->claim->must_record_lock) co_return result;
+  records::LeaseTable& leases = context.locks.GetLeases();
+  const records::HandleClaim& claim = *result->handle->claim;
+  const records::HandleClaim* sibling = request.key ? leases.FindHandle(*request.key) : nullptr;
+  if (sibling != nullptr ? records::MayGainWriteCaching(leases, claim, request)
+                         : records::WouldCacheWrites(leases, claim, request)) {
+    std::ignore = co_await context.cache_owners.RecordLock(*result->handle, request.key);
+  }
+  co_return result;
 }
 
 access::TokenPointer SelectToken(const TreeOptions& options) {
@@ -165,8 +181,11 @@ Task<Result<OpenResult>> FileService::Open(const Tree& tree, std::string_view pa
   auto open = options.stream_name.empty() ? context_->opener.Open(tree, path, options)
                                           : context_->stream_opener.OpenStream(
                                                 SelectTree(tree, options.access), path, options);
-  if (tree.options.is_dfs_root) return PreferReferral(*this, tree, path, std::move(open));
-  return open;
+  auto recorded_open = options.lease != nullptr
+                           ? RecordCachedLocks(*context_, *options.lease, std::move(open))
+                           : std::move(open);
+  if (tree.options.is_dfs_root) return PreferReferral(*this, tree, path, std::move(recorded_open));
+  return recorded_open;
 }
 
 Task<Result<FileInfo>> FileService::StatPath(const Tree& tree, std::string_view path) {
@@ -217,6 +236,11 @@ Task<Status> FileService::PrepareDeleteOnClose(Handle& handle) {
 Task<Result<std::size_t>> FileService::Read(Handle& handle, std::uint64_t offset,
                                             std::span<char> buffer) {
   return context_->file_reader.Read(handle, offset, buffer);
+}
+
+Task<Result<bool>> FileService::WouldZeroData(Handle& handle, std::uint64_t offset,
+                                              std::string_view data) {
+  return context_->file_reader.WouldZeroData(handle, offset, data);
 }
 
 Task<Result<std::vector<locking::ByteRange>>> FileService::ListAllocatedRanges(

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "files/io/cache_owners.h"
+#include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
 #include "sessions/continuity/durable_table.h"
 
@@ -85,6 +86,21 @@ Task<Result<records::Caching>> ClientCaches::AcknowledgeFlush(records::LeaseKey 
 Task<> ClientCaches::RemoveCacheOwner(HandleId handle_id) {
   if (auto* const entry = handles_.FindEntry(handle_id); entry != nullptr)
     co_await files_.GetCacheOwners().RecordClose(*entry->handle);
+}
+
+Task<bool> ClientCaches::HasOnlyOwnLocks(HandleId handle_id, std::uint32_t grant_id) {
+  auto* const entry = handles_.FindEntry(handle_id);
+  if (entry == nullptr) co_return false;
+  co_return co_await files_.GetCacheOwners().HasOnlyOwnLocks(*entry->handle, grant_id);
+}
+
+Task<> ClientCaches::WatchChanges(HandleId handle_id) {
+  const files::Handle* handle = handles_.Find(handle_id);
+  if (handle == nullptr || !records::CanWatchChanges(GetLeases(), *handle->claim)) co_return;
+  records::PrepareWatch(GetLeases(), *handle->claim);
+  co_await records::WaitForCachingClaim(GetLeases(), handle->claim->file->key);
+  handle = handles_.Find(handle_id);
+  if (handle != nullptr) records::StartWatch(GetLeases(), *handle->claim);
 }
 
 records::LeaseTable& ClientCaches::GetLeases() const { return files_.GetLockService().GetLeases(); }

@@ -34,7 +34,7 @@ class ClientCaches {
   // Sends the breaks again that a lost connection may not have delivered.
   void RepeatBreaks();
 
-  // These four are for a Linux client; see files::CacheOwners.
+  // The following are for a Linux client; see files::CacheOwners.
 
   // `key` is present if the lost handle had write access.
   Task<Result<LostFile>> InspectLostFile(TreeId tree_id, std::string_view path,
@@ -47,6 +47,11 @@ class ClientCaches {
   Task<Result<records::Caching>> AcknowledgeFlush(records::LeaseKey key, records::Caching retained);
   // Precedes the client's close.
   Task<> RemoveCacheOwner(HandleId handle_id);
+  // For the replacement of a lost handle that had `grant_id`.
+  Task<bool> HasOnlyOwnLocks(HandleId handle_id, std::uint32_t grant_id);
+  // Precedes a read of pages that a program may map, so that the next change by another client
+  // sends a break even without caching.
+  Task<> WatchChanges(HandleId handle_id);
 
   records::LeaseTable& GetLeases() const;
 

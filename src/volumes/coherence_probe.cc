@@ -209,10 +209,14 @@ void CoherenceProbe::ChangeIdleWritersFile(FileSystem& file_system) {
 }
 
 SystemResult<Finding> CoherenceProbe::CheckIdleWriter(FileSystem& file_system) {
+  // Only on NFS does a node read the metadata first, which can refresh a cache of attributes.
+  auto value = file_system.ReadExtendedAttribute(*idle_writer_, "", kAttributeKey);
+  const auto cached_metadata = file_system.GetMetadata(*idle_writer_, Coherence::kSkipped);
   const auto metadata = file_system.GetMetadata(*idle_writer_);
   if (!metadata) return Fail(metadata.error());
   if (HasName(file_system, *directory_, kAttributeChangedName) == true) {
-    const auto value = file_system.ReadExtendedAttribute(*idle_writer_, "", kAttributeKey);
+    if (cached_metadata && cached_metadata->has_cached_attributes)
+      value = file_system.ReadExtendedAttribute(*idle_writer_, "", kAttributeKey);
     if (!value) return Fail(value.error());
     if (*value != "new") return "read an outdated extended attribute: this mount caches them";
   }

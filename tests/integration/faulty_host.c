@@ -1,7 +1,9 @@
 // Preloaded into a program, this can give it a wrong wall clock, clocks that omit pauses, delayed
-// reads, or storage on which other nodes do not see the data that a coherence check writes.
+// reads, or storage on which other nodes do not see the data that a coherence check writes, or see
+// its extended attribute only after a stat.
 #define _GNU_SOURCE
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -57,6 +59,22 @@ time_t time(time_t* result) {
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   if (getenv("HIDE_CHALLENGE") != NULL && size == 6 && memcmp(data, "master", size) == 0) return 6;
   return syscall(SYS_pwrite64, descriptor, data, size, offset);
+}
+
+static _Thread_local int revalidated_descriptor = -1;
+
+int statx(int descriptor, const char* path, int flags, unsigned mask, struct statx* status) {
+  if ((flags & AT_STATX_DONT_SYNC) == 0 && path[0] == 0) revalidated_descriptor = descriptor;
+  return (int)syscall(SYS_statx, descriptor, path, flags, mask, status);
+}
+
+ssize_t fgetxattr(int descriptor, const char* key, void* value, size_t size) {
+  const ssize_t result = syscall(SYS_fgetxattr, descriptor, key, value, size);
+  if (getenv("CACHE_ATTRIBUTE") != NULL && strcmp(key, "user.godwit.probe") == 0 && result == 3 &&
+      size > 0 && descriptor != revalidated_descriptor) {
+    memcpy(value, "old", 3);
+  }
+  return result;
 }
 
 ssize_t read(int descriptor, void* data, size_t size) {

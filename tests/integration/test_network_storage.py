@@ -96,6 +96,16 @@ def test_a_volume_that_cannot_be_probed_is_served(caching_mount, start_cluster, 
     assert connect(cluster).open("remote", "file", share_mode="rw").read(1, 2) == b"ld"
 
 
+def test_a_volume_that_caches_extended_attributes_until_a_stat_is_reported(
+        fuse_support, start_cluster, faulty_environment, monkeypatch, tmp_path, exit_stack):
+    monkeypatch.setenv("LD_PRELOAD", str(faulty_environment["LD_PRELOAD"]))
+    monkeypatch.setenv("CACHE_ATTRIBUTE", "1")
+    cluster = start_cluster(2)
+    storage = exit_stack.enter_context(SlowStorage(tmp_path / "backing", tmp_path / "mount"))
+    cluster.run_cli("share", "add", "remote", storage.mount_point, "--write=admin")
+    assert "outdated extended attribute" in cluster.run_cli("doctor", check=False).stdout
+
+
 def test_a_hook_runs_while_closing_a_file_blocks(
         caching_mount, start_cluster, connect, tmp_path, stall_flushes):
     output_path = tmp_path / "hook-output"

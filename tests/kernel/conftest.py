@@ -6,6 +6,7 @@ import platform
 
 import pytest
 
+import guest as guest_module
 from ceph_storage import CephStorage
 from guest import HOST_ADDRESS, Guest, enter_guest_network, prepare_guest_files
 from guest_cluster import GuestCluster
@@ -18,6 +19,13 @@ def guest_files():
     if platform.machine() != "x86_64":
         pytest.skip("the guests run this host's programs, and need an x86_64 host")
     prepare_guest_files()
+
+
+@pytest.fixture
+def linux_6_12(guest_files, monkeypatch):
+    monkeypatch.setattr(guest_module, "KERNEL_DIRECTORY",
+                        guest_module.KERNEL_DIRECTORY.with_name("kernel-6.12"))
+    guest_module.prepare_guest_files("linux-image-6.12-amd64")
 
 
 @pytest.fixture(autouse=True)

@@ -6,6 +6,7 @@ import godwit
 import pytest
 
 from coherence_checks import assert_coherence
+from coherence_sweep import REFUSED_OFFSET, run_sweep
 from mounts import mount_cephfs, mount_nfs, start_nfs_server
 from smb.raw_client import Command, RawClient, Status, encode_read
 from smb.samba_programs import get_credentials, get_smb_address
@@ -44,6 +45,29 @@ def test_data_is_coherent_on_cephfs(start_guests, start_guest_cluster, ceph, con
     for guest in guests:
         mount_cephfs(guest, ceph)
     assert_coherence(start_guest_cluster(guests), connect)
+
+
+def test_random_requests_match_a_model_on_nfs(start_guests, start_guest_cluster, connect):
+    @contextlib.contextmanager
+    def refuse_writes(path):
+        server.run(f"chattr +i /srv/export/data/{path}")
+        yield
+        server.run(f"chattr -i /srv/export/data/{path}")
+
+    server, *guests = start_guests(3)
+    start_nfs_server(server)
+    for guest in guests:
+        mount_nfs(guest, server, options=["lookupcache=none"])
+    run_sweep(start_guest_cluster(guests), connect, 400, refuse_writes)
+
+
+def test_random_requests_match_a_model_on_cephfs(start_guests, start_guest_cluster, ceph, connect):
+    guests = start_guests(2)
+    for guest in guests:
+        mount_cephfs(guest, ceph)
+    cluster = start_guest_cluster(guests)
+    cluster.run_cli("quota", "set", "data", REFUSED_OFFSET // 2)
+    run_sweep(cluster, connect, 400)
 
 
 def test_a_share_on_nfs_that_caches_names_is_refused(start_guests, start_guest_cluster, connect):

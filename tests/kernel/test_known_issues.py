@@ -1,13 +1,9 @@
 """Defects of the kernel's SMB client that the server does not avoid."""
 
-import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-import pytest
-
-import guest as guest_module
 from domain.controller import SERVER, DomainController
 from domain.member_cluster import MemberCluster
 from expected_failure import expect_failure, known_issue
@@ -56,34 +52,13 @@ mapping = mmap.mmap(os.open("/mnt/smb/file", os.O_RDWR), 10)
 print("mapped", flush=True)
 while not os.path.exists("/mnt/smb/broken"):
     time.sleep(0.2)
-print(mapping[:5].decode(), flush=True)
+mapping[9:] = b"X"
+print("stored", flush=True)
 while not os.path.exists("/mnt/smb/changed"):
     time.sleep(0.2)
-mapping[9:] = b"X"
 mapping.flush()
 END"""
-SYNC_SCRIPT = """python3 - <<'END'
-import errno, os, threading
-def sync_file(index):
-    descriptor = os.open(f"/mnt/smb/file{index}", os.O_RDWR | os.O_CREAT)
-    print("opened", flush=True)
-    while True:
-        try:
-            os.pwrite(descriptor, b"x", 0)
-            os.fsync(descriptor)
-        except OSError as error:
-            print(errno.errorcode[error.errno], flush=True)
-for index in range(4):
-    threading.Thread(target=sync_file, args=(index,)).start()
-END"""
-TICKET_LIFETIME, MAX_RESET_COUNT = 30, 100
-
-
-@pytest.fixture
-def linux_6_12(guest_files, monkeypatch):
-    monkeypatch.setattr(guest_module, "KERNEL_DIRECTORY",
-                        guest_module.KERNEL_DIRECTORY.with_name("kernel-6.12"))
-    guest_module.prepare_guest_files("linux-image-6.12-amd64")
+TICKET_LIFETIME = 30
 
 
 def test_linux_6_12_loses_no_update_under_a_lock(linux_6_12, start_guests, start_cluster):
@@ -96,17 +71,6 @@ def test_linux_6_12_loses_no_update_under_a_lock(linux_6_12, start_guests, start
     assert counter.wait() == 0 or "Input/output error" in counter.get_output()
     with expect_failure():
         assert counter.get_output() == f"{INCREMENT_COUNT}\n"
-
-
-def test_linux_6_12_synchronous_write_keeps_its_page(linux_6_12, start_guests, start_cluster):
-    [guest] = start_guests(1)
-    cluster = start_cluster(1)
-    (cluster.share_directory / "file").write_bytes(b"old old old")
-    mount_smb(guest, cluster, options=["hard"])
-    guest.run("printf new | dd of=/mnt/smb/file bs=4 seek=1 conv=notrunc oflag=sync\n"
-              "umount /mnt/smb")
-    with expect_failure():
-        assert (cluster.share_directory / "file").read_bytes() == b"old new old"
 
 
 def test_listing_is_complete_or_fails_after_a_crash(start_guests, start_cluster):
@@ -141,7 +105,7 @@ def test_open_of_a_replaced_name_reads_the_new_file(start_guests, start_cluster,
         assert reader.get_output().split() == ["opened", "new"]
 
 
-def test_mapping_without_a_lease_replaces_no_saved_data(start_guests, start_cluster, connect):
+def test_dirty_mapping_without_a_lease_replaces_no_save(start_guests, start_cluster, connect):
     [guest] = start_guests(1)
     cluster = start_cluster(1)
     (cluster.share_directory / "file").write_text("0123456789")
@@ -153,7 +117,7 @@ def test_mapping_without_a_lease_replaces_no_saved_data(start_guests, start_clus
         handle.write(0, b"first")  # It breaks the lease.
         time.sleep(2)
         session.mkdir("data", "broken")
-        wait_until(lambda: "first" in writer.get_output(), 60)
+        wait_until(lambda: "stored" in writer.get_output(), 60)
         handle.write(0, b"saved")
     session.mkdir("data", "changed")
     assert writer.wait() == 0
@@ -195,16 +159,3 @@ def test_lock_outlasts_the_last_ticket(start_guests, connect, exit_stack, monkey
     time.sleep(25)
     with expect_failure():
         assert not request.done()
-
-
-def test_sync_during_a_reconnection_keeps_its_descriptor(linux_6_12, start_guests, start_cluster):
-    [guest] = start_guests(1)
-    mount_smb(guest, start_cluster(1), options=["hard", "cache=none"])
-    writer = guest.start(SYNC_SCRIPT)
-    wait_until(lambda: writer.get_output().count("opened") == 4, 60)
-    with expect_failure():
-        for _ in range(MAX_RESET_COUNT):
-            subprocess.run(["ss", "--kill", "--tcp", "dst", guest.address], check=True,
-                           capture_output=True)
-            time.sleep(1)
-            assert "EBADF" not in writer.get_output()

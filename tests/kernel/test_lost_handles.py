@@ -22,6 +22,12 @@ for descriptor in descriptors:
 print("written", flush=True)
 wait_for_signal("restarted")
 os.rename("/mnt/smb/renamed", "/mnt/smb/renamed.1")
+# Nothing shows that the other client of `shared` has not had its lock in between.
+try:
+    os.write(descriptors[-1], b"never")
+except OSError:
+    fcntl.lockf(descriptors[-1], fcntl.LOCK_UN, 1, 100)
+    fcntl.lockf(descriptors[-1], fcntl.LOCK_EX, 1, 100)
 for descriptor in descriptors:
     os.write(descriptor, b"later")
     os.fsync(descriptor)

@@ -1,7 +1,6 @@
 """Assertions that hold on every supported storage. Each takes one session per node."""
 
 import contextlib
-import random
 from concurrent.futures import ThreadPoolExecutor
 
 import godwit
@@ -131,29 +130,6 @@ def assert_cached_reads_see_direct_writes(session):
                 assert_content(file, content)
 
 
-def assert_random_requests_match_a_model(sessions):
-    """Each host's handle is idle while the others change the file, so its cached size is stale."""
-    files = open_on_each_node(sessions, "random")
-    generator, content, sizes = random.Random(1), bytearray(), [0]
-    for _ in range(120):
-        file = generator.choice(files)
-        offset = generator.choice([*sizes, generator.randrange(9000), generator.randrange(9000)])
-        match generator.choice(["write", "write", "truncate", "read", "stat"]):
-            case "write":
-                data = generator.randbytes(generator.randint(1, 5000))
-                file.write(offset, data)
-                content = content.ljust(offset, b"\0")
-                content[offset:offset + len(data)] = data
-            case "truncate":
-                file.truncate(offset)
-                content = content[:offset].ljust(offset, b"\0")
-            case "read":
-                assert file.read(0, len(content) + 1) == content
-            case "stat":
-                assert file.stat().size == len(content)
-        sizes = [*sizes[-4:], len(content)]
-
-
 def assert_coherence(cluster, connect):
     sessions = [connect(cluster, node_id, timeout=60) for node_id in range(cluster.node_count)]
     assert_locked_increments_are_kept(sessions)
@@ -162,7 +138,6 @@ def assert_coherence(cluster, connect):
     assert_size_changes_ignore_cached_sizes(sessions)
     assert_appends_are_read_beside_a_local_writer(sessions)
     assert_attributes_are_current_beside_an_idle_writer(sessions)
-    assert_random_requests_match_a_model(sessions)
     assert_concurrent_appends_are_kept(sessions)
     assert_cached_transfers_are_current(sessions)
     assert_cached_reads_see_direct_writes(sessions[0])

@@ -12,6 +12,7 @@ import pytest
 
 from ceph_storage import CephCluster, CephStorage
 from coherence_checks import assert_coherence
+from coherence_sweep import REFUSED_OFFSET, run_sweep
 from local_cluster import wait_until
 from smb.raw_client import Control, RawClient, Status
 from smb.samba_programs import get_credentials, get_smb_address
@@ -25,6 +26,13 @@ def test_data_is_coherent_between_hosts(start_ceph_cluster, connect, mount_optio
     assert_coherence(cluster, connect)
     assert cluster.run_cli("doctor", check=False).stdout.count("ok    storage") == 1
     assert not [name for name in os.listdir(cluster.share_directory) if name.startswith(".")]
+
+
+@pytest.mark.parametrize("mount_options", [[], UNIT_OPTIONS], ids=["defaults", "unit"])
+def test_random_requests_match_a_model(start_ceph_cluster, connect, mount_options):
+    cluster = start_ceph_cluster(2, mount_options=mount_options)
+    cluster.run_cli("quota", "set", "data", REFUSED_OFFSET // 2)
+    run_sweep(cluster, connect, 200)
 
 
 def test_a_stat_sees_another_hosts_truncation(start_ceph_cluster, connect):

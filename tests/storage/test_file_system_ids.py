@@ -437,7 +437,7 @@ def test_a_volume_inside_a_mount_of_its_type_is_no_second_mount(
 
 
 @pytest.mark.parametrize("obstacle", ["size", "error"])
-def test_a_nested_volume_is_served_beside_a_mount_that_cannot_be_searched(
+def test_a_nested_volume_needs_an_explicit_id_beside_a_mount_that_cannot_be_searched(
         mount_slow_storage, start_cluster, connect, exit_stack, tmp_path, obstacle):
     outer = mount_slow_storage()
     for index in range(2100 if obstacle == "size" else 1):
@@ -449,7 +449,33 @@ def test_a_nested_volume_is_served_beside_a_mount_that_cannot_be_searched(
     for share, directory in [("data", cluster.share_directory), ("all", outer.mount_point)]:
         nested = exit_stack.enter_context(SlowStorage(tmp_path / share, directory / "hr"))
         (nested.backing_directory / "file").touch()
+        assert get_outcome(connect(cluster).listdir, share, "hr") == "ACCESS_DENIED"
+        wait_until(lambda: "file-system-id" in cluster.get_node_status(0).get("storage_error", ""))
+        add_share(cluster, "hr", nested.mount_point, f"--file-system-id={70 + len(share)}")
         assert connect(cluster).listdir(share, "hr") == ["file"]
+        cluster.run_cli("share", "remove", "hr")
+        assert connect(cluster).listdir(share, "hr") == ["file"]
+
+
+def test_nested_mount_of_another_capacity_has_the_same_locks(
+        mount_slow_storage, start_cluster, connect, exit_stack):
+    """A failing `statfs` makes the capacities differ, as a quota does on CephFS or NFS."""
+    outer = mount_slow_storage()
+    for index in range(2100):  # More entries than `share add` searches.
+        (outer.backing_directory / str(index)).touch()
+    cluster = start_cluster(2)
+    add_share(cluster, "all", outer.mount_point)
+    inner = exit_stack.enter_context(
+        SlowStorage(outer.backing_directory / "teams/cad", outer.mount_point / "engineering"))
+    (inner.mount_point / "file").touch()
+    session = connect(cluster, 1)
+    with outer.add_rule("statfs", error=errno.EIO):
+        assert get_outcome(session.listdir, "all", "engineering") == "ACCESS_DENIED"
+    add_share(cluster, "cad", inner.mount_point,
+              f"--file-system-id={get_file_system_ids(cluster)['all']}")
+    with open_exclusively(connect(cluster, 0), "all", "teams/cad/file"):
+        assert get_outcome(
+            open_exclusively, session, "all", "engineering/file") == "SHARING_VIOLATION"
 
 
 def test_a_share_needs_an_explicit_id_beside_a_slow_mount_of_another_capacity(

@@ -95,6 +95,7 @@ void HandleTransfer::ExportHandle(const Handle& handle, wire::HandleState& state
   state.set_has_unconfirmed_rename(handle.has_unconfirmed_rename);
   state.set_has_unflushed_changes(handle.has_unflushed_changes);
   state.set_has_created_file(handle.has_created_file);
+  state.set_must_record_lock(handle.claim->must_record_lock);
   state.set_is_name_durable(handle.is_name_durable);
   state.set_parent_lease(ToInteger(handle.parent_lease));
   if (handle.fixed_modification_time) {
@@ -149,6 +150,7 @@ Handle& HandleTransfer::ImportHandle(const Tree& tree, const wire::HandleState& 
   handle.has_unconfirmed_rename = state.has_unconfirmed_rename();
   handle.has_unflushed_changes = state.has_unflushed_changes();
   handle.has_created_file = state.has_created_file();
+  handle.claim->must_record_lock = state.must_record_lock();
   handle.is_name_durable = state.is_name_durable();
   handle.parent_lease = records::LeaseTag{state.parent_lease()};
   ImportFixedTime(state, handle);

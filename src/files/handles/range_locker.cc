@@ -5,7 +5,9 @@
 #include "effects/interruption.h"
 #include "files/handles/activity_profiler.h"
 #include "files/handles/handle_table.h"
+#include "files/io/cache_owners.h"
 #include "locking/range_set.h"
+#include "records/leases/lease_table.h"
 #include "records/lock_service.h"
 
 namespace godwit::files {
@@ -96,6 +98,16 @@ Task<Result<Version>> RangeLocker::ChangeLocks(Handle& handle,
   if (!locks) co_return Fail(locks.error());
   if (HasInternalConflict(*locks)) co_return Fail(Status::kLockNotGranted);
   if ((elements.front().flags & LockElement::kFailImmediately) != 0) wait = nullptr;
+  if (handle.claim->must_record_lock && !handle.stream) {
+    const HandleTable::Call call(handles_, handle);
+    const auto lease = records::LeaseTable::GetState(*handle.claim);
+    const Status status =
+        co_await cache_owners_.RecordLock(handle, lease ? lease->key : std::nullopt);
+    if (status == Status::kWithdrawn) co_return Fail(status);
+    // Storage that refuses the record, such as a snapshot, must not prevent locks.
+    handle.claim->must_record_lock = false;
+    if (handle.is_closing) co_return Fail(Status::kFileClosed);
+  }
   // Close does not wait for this request, so `handle` may be destroyed before it ends.
   co_return co_await locks_.Lock(GetDataClaim(handle), {locks->data(), locks->size()}, wait);
 }

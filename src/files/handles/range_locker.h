@@ -8,13 +8,15 @@
 namespace godwit::files {
 
 class ActivityProfiler;
+class CacheOwners;
 class HandleTable;
 
 // Acquires and releases byte-range locks. See FileService::ChangeLocks.
 class RangeLocker {
  public:
-  RangeLocker(records::LockService& locks, ActivityProfiler& profiler, HandleTable& handles)
-      : locks_(locks), profiler_(profiler), handles_(handles) {}
+  RangeLocker(records::LockService& locks, ActivityProfiler& profiler, HandleTable& handles,
+              CacheOwners& cache_owners)
+      : locks_(locks), profiler_(profiler), handles_(handles), cache_owners_(cache_owners) {}
 
   Task<Result<Version>> ChangeLocks(Handle& handle, std::span<const LockElement> elements,
                                     records::LockWait* wait);
@@ -25,6 +27,7 @@ class RangeLocker {
   records::LockService& locks_;
   ActivityProfiler& profiler_;
   HandleTable& handles_;
+  CacheOwners& cache_owners_;
 };
 
 }  // namespace godwit::files

@@ -7,6 +7,7 @@
 #include "file_store/stored_attributes.h"
 #include "records/leases/lease_grants.h"
 #include "records/leases/lease_table.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 using records::Caching;
 using records::LeaseTable;
 using records::LostCache;
+
+constexpr Duration kClockOffsetLifetime = 60s;
 
 // Returns "" if the file has no such attribute.
 SystemResult<std::string> ReadValue(FileSystem& file_system, Descriptor file) {
@@ -26,7 +29,7 @@ SystemResult<std::string> ReadValue(FileSystem& file_system, Descriptor file) {
 SystemResult<CacheOwnerList> DecodeList(FileSystem& file_system, Descriptor file,
                                         std::string_view value) {
   CacheOwnerList owners(value);
-  if (!owners.HasClosedOwner()) return owners;
+  if (!owners.CanDetectDirectChange()) return owners;
   return file_system.GetMetadata(file).map([&](const FileMetadata& metadata) {
     owners.DetectDirectChange(metadata);
     return owners;
@@ -43,33 +46,34 @@ SystemResult<> WriteList(FileSystem& file_system, Descriptor file, const CacheOw
 
 SystemResult<> UpdateList(FileSystem& file_system, Descriptor file, const auto& update) {
   return ReadValue(file_system, file).and_then([&](std::string_view value) {
-    return DecodeList(file_system, file, value).and_then([&](CacheOwnerList owners) {
-      update(owners);
-      return WriteList(file_system, file, owners, value);
-    });
+    CacheOwnerList owners(value);
+    update(owners);
+    return WriteList(file_system, file, owners, value);
   });
 }
 
-// Returns true if it has outdated an owner. The file then needs a sync, which keeps a power loss
-// from restoring that beside the change. Without space for the new value, the removal of all owners
-// refuses their writes too.
-SystemResult<bool> RecordChange(FileSystem& file_system, Descriptor file,
-                                const std::optional<records::LeaseKey>& key) {
-  const SystemResult<bool> has_outdated =
-      ReadValue(file_system, file).and_then([&](std::string_view value) {
-        CacheOwnerList owners(value);
-        CacheOwnerList others = owners;
-        if (key) others.RemoveOwner(key->key);
-        const std::string previous_others = others.Encode();
-        others.RecordChange(std::nullopt);
-        owners.RecordChange(key ? std::optional(key->key) : std::nullopt);
-        return WriteList(file_system, file, owners, value).map([&] {
-          return others.Encode() != previous_others;
-        });
-      });
-  if (has_outdated || !file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey))
-    return has_outdated;
+// Like UpdateList. Returns true if an owner other than `key` has changed. The file then needs a
+// sync, which keeps a power loss from restoring that. Without space for the new value, the removal
+// of all owners refuses their writes and locks too.
+SystemResult<bool> RestrictOwners(FileSystem& file_system, Descriptor file,
+                                  const std::optional<records::Guid>& key, const auto& update) {
+  const auto encode_others = [&key](CacheOwnerList owners) {
+    if (key) owners.RemoveOwner(*key);
+    return owners.Encode();
+  };
+  bool has_restricted = false;
+  const SystemResult<> updated = UpdateList(file_system, file, [&](CacheOwnerList& owners) {
+    const std::string previous_others = encode_others(owners);
+    update(owners);
+    has_restricted = encode_others(owners) != previous_others;
+  });
+  if (updated || !file_system.RemoveExtendedAttribute(file, "", kCacheOwnersKey))
+    return updated.map([&] { return has_restricted; });
   return true;
+}
+
+std::optional<records::Guid> GetGuid(const std::optional<records::LeaseKey>& key) {
+  return key ? std::optional(key->key) : std::nullopt;
 }
 
 std::optional<records::LeaseKey> FindLeaseKey(const Handle& handle) {
@@ -80,7 +84,15 @@ std::optional<records::LeaseKey> FindLeaseKey(const Handle& handle) {
 }  // namespace
 
 template <typename Job>
-Task<Status> CacheOwners::RunUpdate(Handle& handle, bool is_exclusive, Job job) {
+Task<Status> CacheOwners::RunJob(Handle& handle, const CachedDescriptor& entry, Job job) {
+  co_return ToStatus(co_await modifications_.RunModification(
+      handle, Modification::kUnlisted,
+      storage_.Run(GetJobKey(handle), JobLength::kShort,
+                   [&](FileSystem& file_system) { return job(file_system, *entry.descriptor); })));
+}
+
+template <typename Update>
+Task<Status> CacheOwners::RunLocked(Handle& handle, bool is_exclusive, Update update) {
   const HandleTable::Call call(handles_, handle);
   // This precedes the lock: an open that waits for the lock may hold the last descriptor permit.
   const auto pin = co_await descriptors_.AcquireDescriptor(handle);
@@ -90,11 +102,14 @@ Task<Status> CacheOwners::RunUpdate(Handle& handle, bool is_exclusive, Job job) 
     lock =
         co_await AwaitInterruptibly(locks_.LockInodeName(GetAttributeLockKey(GetFileKey(handle))));
   if (!lock) co_return lock.error();
-  co_return ToStatus(co_await modifications_.RunModification(
-      handle, Modification::kUnlisted,
-      storage_.Run(GetJobKey(handle), JobLength::kShort, [&](FileSystem& file_system) {
-        return job(file_system, *(*pin)->descriptor);
-      })));
+  co_return co_await update(**pin);
+}
+
+template <typename Job>
+Task<Status> CacheOwners::RunUpdate(Handle& handle, bool is_exclusive, Job job) {
+  return RunLocked(handle, is_exclusive, [this, &handle, job](const CachedDescriptor& entry) {
+    return RunJob(handle, entry, job);
+  });
 }
 
 template <typename Update>
@@ -127,8 +142,11 @@ Task<std::uint32_t> CacheOwners::ResumeOwner(Handle& handle, records::LeaseReque
   const Result<CacheOwnerList> owners = co_await ReadOwners(handle);
   request.lost_cache =
       owners ? owners->GetLostCache(key, *request.lost_grant_id) : LostCache::kOutdated;
-  if (request.lost_cache == LostCache::kValid) co_return owners->FindOwner(key)->grant_id.value();
-  co_return kInvalidGrantId;
+  if (request.lost_cache != LostCache::kValid) co_return kInvalidGrantId;
+  // With write caching, its client would not send its locks again, and so not learn of their loss.
+  const std::uint32_t grant_id = owners->FindOwner(key)->GetGrantId();
+  if (!owners->HasOnlyOwnLocks(key, grant_id)) request.caching = request.caching - Caching::kWrite;
+  co_return grant_id;
 }
 
 Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRequest& request,
@@ -152,8 +170,13 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
         const CacheOwner* previous = owners.FindOwner(key);
         const bool has_changed =
             previous != nullptr && previous->state == CacheOwner::State::kCaching;
+        const bool has_truncated = has_changed && previous->size_or_deadline == 0;
         grant_id = owners.AddOwner(key, is_caching, seed);
         if (!has_changed) owners.MarkClosed(key, metadata);
+        if (has_truncated) {
+          owners.RecordTime(metadata);
+          owners.StartChangePeriod(key, metadata.change_time, /*keeps_time=*/true);
+        }
         return WriteList(file_system, file, owners, bytes);
       });
     });
@@ -180,6 +203,13 @@ Task<Result<LostCache>> CacheOwners::ReadLostCache(Handle& handle, records::Guid
   });
 }
 
+Task<bool> CacheOwners::HasOnlyOwnLocks(Handle& handle, std::uint32_t grant_id) {
+  const auto key = FindLeaseKey(handle);
+  if (!key || grant_id == kNoGrantId) co_return false;
+  const Result<CacheOwnerList> owners = co_await ReadOwners(handle);
+  co_return owners && owners->HasOnlyOwnLocks(key->key, grant_id);
+}
+
 // Repeats the open's test, which needs no lock. Times do not matter to it, and on CephFS reading
 // current ones would stall every host's writes; see journal/full-size-on-separate-machines.md.
 Task<bool> CacheOwners::HasPreparedAttributes(Handle& handle) {
@@ -196,6 +226,20 @@ Task<bool> CacheOwners::HasPreparedAttributes(Handle& handle) {
       });
 }
 
+bool CacheOwners::IsChangePrepared(const Handle& handle) const {
+  const records::LeaseEntry* lease = handle.claim->lease;
+  return handle.has_prepared_attributes &&
+         (handle.has_checked_cache_owners ||
+          (lease != nullptr && scheduler_.GetTime() < lease->change_period_end));
+}
+
+bool CacheOwners::HasExceededChangePeriod(const Handle& handle) const {
+  const records::LeaseEntry* lease = handle.claim->lease;
+  return !handle.has_checked_cache_owners && lease != nullptr &&
+         lease->change_period_end != Time::min() &&
+         scheduler_.GetTime() > lease->change_period_end + kChangePeriodSlack / 2;
+}
+
 Task<Status> CacheOwners::PrepareChange(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
   // Of the writers that have opened a file before its first change, only one has to store anything.
@@ -204,28 +248,76 @@ Task<Status> CacheOwners::PrepareChange(Handle& handle) {
     handle.has_prepared_attributes = true;
     if (handle.has_checked_cache_owners) co_return Status::kSuccess;
   }
-  const auto key =
-      records::LockService::HasOutdatedWrites(*handle.claim) ? std::nullopt : FindLeaseKey(handle);
+  co_return co_await RunLocked(handle, /*is_exclusive=*/false, [&](const CachedDescriptor& entry) {
+    return StoreChange(handle, entry);
+  });
+}
+
+Task<Status> CacheOwners::StoreChange(Handle& handle, const CachedDescriptor& entry) {
+  if (IsChangePrepared(handle)) co_return Status::kSuccess;  // By a concurrent request.
+  const auto key = GetGuid(
+      records::LockService::HasOutdatedWrites(*handle.claim) ? std::nullopt : FindLeaseKey(handle));
+  const Time start_time = scheduler_.GetTime();
+  const WallTime wall_time = scheduler_.GetWallTime();
+  StorageClock clock = clocks_[handle.tree->options.file_system_id];
+  const bool needs_offset =
+      !handle.tree->root->mount.info.is_local && start_time > clock.expiry_time;
+  bool is_owner = false;
   SystemResult<bool> needs_sync = false;
+  const auto record_change = [&, keeps_time = handle.fixed_modification_time !=
+                                              nullptr](CacheOwnerList& owners) {
+    owners.RecordChange(key);
+    const CacheOwner* owner = key ? owners.FindOwner(*key) : nullptr;
+    is_owner = owner != nullptr && owner->state == CacheOwner::State::kCaching;
+    if (is_owner) owners.StartChangePeriod(*key, wall_time + clock.offset, keeps_time);
+  };
   const auto prepare_file = [&, has_attributes = handle.has_prepared_attributes,
-                             has_owners = !handle.has_checked_cache_owners](FileSystem& file_system,
-                                                                            Descriptor file) {
+                             has_owners = !handle.has_checked_cache_owners](
+                                FileSystem& file_system, Descriptor file) -> SystemResult<> {
     // Full storage must still let the user shorten the file.
     if (!has_attributes)
       std::ignore = ExtendedAttributes::PrefetchInfo(file_system, file).and_then(PrepareDataChange);
-    if (has_owners) needs_sync = RecordChange(file_system, file, key);
-    return needs_sync;
+    if (has_owners) needs_sync = RestrictOwners(file_system, file, key, record_change);
+    if (!needs_sync || !is_owner || !needs_offset) return needs_sync.map([](bool) {});
+    // The storage has just set the change time by its own clock.
+    return file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
+      clock = {metadata.change_time - wall_time, start_time + kClockOffsetLifetime};
+      return RestrictOwners(file_system, file, key, record_change).map([](bool) {});
+    });
   };
-  Status status = co_await RunUpdate(handle, /*is_exclusive=*/false, prepare_file);
+  Status status = co_await RunJob(handle, entry, prepare_file);
+  // The offset includes the job's duration.
+  if (is_owner && needs_offset && scheduler_.GetTime() - start_time < kChangePeriodSlack / 2)
+    clocks_[handle.tree->options.file_system_id] = clock;
   if (needs_sync == true) status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
-  if (status == Status::kSuccess)
-    handle.has_checked_cache_owners = handle.has_prepared_attributes = true;
+  if (status != Status::kSuccess) co_return status;
+  handle.has_prepared_attributes = true;
+  handle.has_checked_cache_owners = !is_owner;
+  if (records::LeaseEntry* lease = handle.claim->lease)
+    lease->change_period_end = is_owner ? start_time + kChangePeriod : Time::min();
+  co_return status;
+}
+
+Task<Status> CacheOwners::RecordLock(Handle& handle, std::optional<records::LeaseKey> key) {
+  const HandleTable::Call call(handles_, handle);
+  const auto guid = GetGuid(key);
+  SystemResult<bool> needs_sync = false;
+  Status status = co_await RunUpdate(
+      handle, /*is_exclusive=*/false, [&](FileSystem& file_system, Descriptor file) {
+        return needs_sync = RestrictOwners(file_system, file, guid, [&](CacheOwnerList& owners) {
+                 owners.RecordLock(guid);
+               });
+      });
+  if (needs_sync == true) status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
+  if (status == Status::kSuccess) handle.claim->must_record_lock = false;
   co_return status;
 }
 
 SystemResult<> CacheOwners::PrepareTruncation(FileSystem& file_system, Descriptor file,
                                               const records::LeaseRequest* lease) {
-  return RecordChange(file_system, file, lease != nullptr ? lease->key : std::nullopt)
+  const auto key = lease != nullptr ? GetGuid(lease->key) : std::nullopt;
+  return RestrictOwners(file_system, file, key,
+                        [&key](CacheOwnerList& owners) { owners.RecordChange(key); })
       .and_then([&](bool needs_sync) {
         return needs_sync ? file_system.SyncFile(file) : SystemResult<>();
       });
@@ -239,11 +331,11 @@ SystemResult<> CacheOwners::ChangeTime(FileSystem& file_system, Descriptor file,
   SystemResult<> result = owners.and_then(
       [&](const CacheOwnerList& list) { return WriteList(file_system, file, list, *value); });
   if (result) result = set_time();
-  if (!result || !owners->HasClosedOwner()) return result;
+  if (!result || !owners->CanDetectDirectChange()) return result;
   // A failure can only make a reconnection fail.
   std::ignore = file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
     const std::string previous_value = owners->Encode();
-    owners->UpdateClosedOwners(metadata);
+    owners->RecordTime(metadata);
     return WriteList(file_system, file, *owners, previous_value);
   });
   return {};
@@ -273,11 +365,13 @@ Task<> CacheOwners::RecordLoss(Handle& handle) {
   const auto pin = co_await descriptors_.AcquireDescriptor(handle);
   if (!pin) co_return;
   handle.has_checked_cache_owners = false;
+  handle.claim->lease->change_period_end = Time::min();
   modifications_.RecordAttributeChange(handle);
   std::ignore = co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
     const Descriptor file = *(*pin)->descriptor;
     return file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
       return UpdateList(file_system, file, [&](CacheOwnerList& owners) {
+        owners.DetectDirectChange(metadata);
         owners.MarkClosed(lease->key->key, metadata);
       });
     });

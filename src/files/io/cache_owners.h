@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include <absl/functional/function_ref.h>
 
 #include "file_store/cache_owner_format.h"
@@ -30,10 +32,22 @@ class CacheOwners {
   Task<Result<records::LostCache>> ReadLostCache(Handle& handle, records::Guid key,
                                                  std::uint32_t grant_id);
 
-  // Precedes a handle's first change of the file's data. Its job also runs PrepareDataChange, which
-  // needs the same lock. Most handles that may write never do, so their opens store nothing.
+  // See CacheOwnerList::HasOnlyOwnLocks. Returns false after an error.
+  Task<bool> HasOnlyOwnLocks(Handle& handle, std::uint32_t grant_id);
+
+  // Returns false if a change of the file's data needs PrepareChange: the handle's first, and an
+  // owner's first in each change period. Most handles that may write never do, so their opens store
+  // nothing.
+  bool IsChangePrepared(const Handle& handle) const;
+  // Its job also runs PrepareDataChange, which needs the same lock.
   Task<Status> PrepareChange(Handle& handle);
-  // The same inside the Storage job of an open that truncates `file`, under the attribute lock.
+  // Returns true if a change that completes now may have a time beyond its owner's change period.
+  bool HasExceededChangePeriod(const Handle& handle) const;
+  // With HandleClaim::must_record_lock, it precedes a lock request, and a grant of write caching,
+  // under which a client sends no locks.
+  Task<Status> RecordLock(Handle& handle, std::optional<records::LeaseKey> key);
+  // PrepareChange inside the Storage job of an open that truncates `file`, under the attribute
+  // lock.
   static SystemResult<> PrepareTruncation(FileSystem& file_system, Descriptor file,
                                           const records::LeaseRequest* lease);
 
@@ -52,6 +66,12 @@ class CacheOwners {
   Task<> RecordLoss(Handle& handle);
 
  private:
+  // A volume's clock is ahead of this host's by `offset`.
+  struct StorageClock {
+    Duration offset{};
+    Time expiry_time = Time::min();
+  };
+
   Task<std::uint32_t> ResumeOwner(Handle& handle, records::LeaseRequest& request);
   Task<std::uint32_t> AddOwner(Handle& handle, const records::LeaseRequest& request,
                                bool needs_sync);
@@ -59,9 +79,15 @@ class CacheOwners {
   Task<bool> HasPreparedAttributes(Handle& handle);
   template <typename Update>
   Task<Status> UpdateOwners(Handle& handle, Update update);
-  // Runs `job(file_system, descriptor)` under the attribute lock, unless `is_exclusive`.
+  // Runs `job(file_system, descriptor)`.
+  template <typename Job>
+  Task<Status> RunJob(Handle& handle, const CachedDescriptor& entry, Job job);
+  // Awaits `update(entry)` under the attribute lock, unless `is_exclusive`.
+  template <typename Update>
+  Task<Status> RunLocked(Handle& handle, bool is_exclusive, Update update);
   template <typename Job>
   Task<Status> RunUpdate(Handle& handle, bool is_exclusive, Job job);
+  Task<Status> StoreChange(Handle& handle, const CachedDescriptor& entry);
 
   Scheduler& scheduler_;
   Storage& storage_;
@@ -69,6 +95,7 @@ class CacheOwners {
   HandleTable& handles_;
   DescriptorCache& descriptors_;
   ModificationClaims& modifications_;
+  std::map<std::uint32_t, StorageClock> clocks_;  // By file system ID.
 };
 
 }  // namespace godwit::files

@@ -11,6 +11,7 @@
 #include "files/io/transfer_monitor.h"
 #include "files/streams/stream_data.h"
 #include "records/lock_service.h"
+#include "volumes/share_roots.h"
 
 namespace godwit::files {
 namespace {
@@ -33,6 +34,28 @@ SystemResult<Ranges> FindDataRanges(FileSystem& file_system, Descriptor file, By
 }
 
 }  // namespace
+
+Task<Result<bool>> FileReader::WouldZeroData(Handle& handle, std::uint64_t offset,
+                                             std::string_view data) {
+  if (handle.stream || !HasAny(handle.access, AccessMask::kWriteData))
+    co_return Fail(Status::kAccessDenied);
+  const HandleTable::Call call(handles_, handle);
+  const auto pin = co_await descriptors_.AcquireDescriptor(handle);
+  if (!pin) co_return Fail(pin.error());
+  const Descriptor file = *(*pin)->descriptor;
+  const IoMode io_mode = handle.tree->root->io_mode;
+  std::string stored(data.size(), '\0');
+  const auto byte_count = co_await storage_.Run(GetJobKey(handle), [&](FileSystem& file_system) {
+    return file_system.OpenFile(file, "", OpenMode::kRead, io_mode)
+        .and_then([&](Descriptor opened) {
+          const ScopedDescriptor reader(file_system, opened);
+          return file_system.ReadFile(*reader, offset, stored, Coherence::kEnforced);
+        });
+  });
+  if (!byte_count) co_return Fail(ToStatus(byte_count));
+  co_return !std::ranges::equal(
+      stored, data, [](char old_byte, char new_byte) { return new_byte != 0 || old_byte == 0; });
+}
 
 Task<Result<std::size_t>> FileReader::ReadRange(Handle& handle, std::uint64_t offset,
                                                 std::span<char> buffer) {

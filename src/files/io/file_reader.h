@@ -36,6 +36,7 @@ class FileReader {
         attributes_(attributes) {}
 
   Task<Result<std::size_t>> Read(Handle& handle, std::uint64_t offset, std::span<char> buffer);
+  Task<Result<bool>> WouldZeroData(Handle& handle, std::uint64_t offset, std::string_view data);
   Task<Result<std::vector<locking::ByteRange>>> ListAllocatedRanges(Handle& handle,
                                                                     locking::ByteRange range,
                                                                     std::size_t max_count);

@@ -63,6 +63,9 @@ class FileWriter::DataChange {
     }
     // A job that has failed may have been applied in part.
     if (!has_started_job_ || status == Status::kCancelled) co_return status;
+    // A failure can only make a reconnection fail.
+    if (owner_.cache_owners_.HasExceededChangePeriod(handle_))
+      std::ignore = co_await owner_.cache_owners_.PrepareChange(handle_);
     co_await owner_.reporter_.ReportModification(handle_, kDataFilter);
     if (status != Status::kSuccess || !handle_.is_write_through) co_return status;
     co_return co_await owner_.syncer_.SyncHandle(handle_);
@@ -157,7 +160,7 @@ class FileWriter::DataChange {
 
  private:
   Task<Status> Reserve(locking::RangeLock range) {
-    if (!handle_.has_checked_cache_owners || !handle_.has_prepared_attributes) {
+    if (!owner_.cache_owners_.IsChangePrepared(handle_)) {
       const Status status = co_await owner_.cache_owners_.PrepareChange(handle_);
       if (status != Status::kSuccess) co_return status;
     }

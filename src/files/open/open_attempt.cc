@@ -54,6 +54,7 @@ void OpenAttempt::CompleteHandle(Handle& handle, CreateAction action) {
   handle.is_for_one_request = options.is_for_one_request;
   handle.is_write_through = options.is_write_through;
   handle.has_checked_cache_owners = !location.attributes || !location.attributes->has_cache_owners;
+  handle.claim->must_record_lock = !handle.has_checked_cache_owners;
   handle.has_prepared_attributes =
       action != CreateAction::kOpened ||
       !DependsOnModificationTime(location.metadata.value(), location.attributes.value());

@@ -29,7 +29,9 @@ godwit_add_library(smb_frontend
     frame_gate.cc
     leases.cc
     linux_client/linux_breaks.cc
+    linux_client/linux_handles.cc
     linux_client/linux_opens.cc
+    linux_client/linux_writes.cc
     response_writer.cc
     server.cc
     wire/aes_ccm.cc

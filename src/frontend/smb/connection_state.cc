@@ -11,11 +11,17 @@ using sessions::TreeId;
 void ExportOpen(const OpenState& open, wire::Open& state) {
   // A new field does not compile until it is named here. The mutex, the watch and the copies
   // belong to this node's requests.
-  const auto& [position, next_attribute_index, channel_sequence, lock_sequences, enumeration,
-               enumeration_mutex, watch_options, watch, may_have_missed_changes, copy_order] = open;
+  const auto& [position, next_attribute_index, channel_sequence, lock_sequences, partial_write,
+               enumeration, enumeration_mutex, watch_options, watch, may_have_missed_changes,
+               copy_order] = open;
   state.set_position(position);
   state.set_next_attribute_index(next_attribute_index);
   state.set_channel_sequence(channel_sequence.GetValue());
+  if (partial_write) {
+    state.mutable_partial_write()->set_offset(partial_write->range.offset);
+    state.mutable_partial_write()->set_length(partial_write->range.length);
+    state.mutable_partial_write()->set_last_bytes(partial_write->last_bytes);
+  }
   if (enumeration) {
     state.mutable_enumeration()->set_pattern(enumeration->pattern);
     state.mutable_enumeration()->set_cursor(enumeration->cursor);
@@ -40,6 +46,11 @@ void ImportOpen(const wire::Open& state, OpenState& open) {
   open.may_have_missed_changes = state.may_have_missed_changes();
   open.next_attribute_index = state.next_attribute_index();
   open.channel_sequence.SetValue(static_cast<std::uint16_t>(state.channel_sequence()));
+  if (state.has_partial_write()) {
+    const wire::Open::PartialWrite& write = state.partial_write();
+    open.partial_write = std::make_unique<PartialWrite>(
+        PartialWrite{{write.offset(), write.length()}, write.last_bytes()});
+  }
   if (state.has_enumeration()) {
     const wire::Open::Enumeration& enumeration = state.enumeration();
     open.enumeration = std::make_unique<Enumeration>(

@@ -51,12 +51,19 @@ struct WatchState {
   sessions::ResourceCharge charge;
 };
 
+// See linux_client/linux_writes.h.
+struct PartialWrite {
+  locking::ByteRange range;
+  std::string last_bytes;
+};
+
 // What the protocol adds to a handle.
 struct OpenState final : sessions::HandleExtension {
   std::uint64_t position = 0;  // FilePositionInformation; no read or write depends on it.
   std::uint32_t next_attribute_index = 0;  // Of a scan of the extended attributes.
   ChannelSequence channel_sequence;
   std::shared_ptr<LockSequences> lock_sequences;  // Only with multichannel.
+  std::unique_ptr<PartialWrite> partial_write;    // The latest of a Linux handle with O_SYNC.
   std::unique_ptr<Enumeration> enumeration;
   // Keeps pipelined requests from returning the same entries.
   std::shared_ptr<Semaphore> enumeration_mutex;

@@ -30,6 +30,12 @@ class FileLease {
   // WatchChanges to the next change.
   Caching GetEnforcedCaching() const;
 
+  // Returns true if the lease has a key, and no caching, break or cached writes of any kind.
+  bool IsIdle() const {
+    return state_.key && GetEnforcedCaching() == Caching::kNone && !state_.is_breaking &&
+           !is_superseded_ && !HasExpired() && !MayHaveCachedWrites();
+  }
+
   // Applies to later grants. It has no effect on a lease that has write caching.
   void HideWriteCaching();
   // Changes the lease only if it can have all of `requested`, and loses nothing by that.

@@ -169,6 +169,35 @@ std::optional<LeaseState> GrantLease(LeaseTable& table, LeaseHandle handle,
   return entry->lease.GetState();
 }
 
+bool CanWatchChanges(LeaseTable& table, const HandleClaim& handle) {
+  const LeaseEntry* entry = handle.lease;
+  return entry != nullptr && entry->lease.IsIdle() && !entry->is_provisional &&
+         !handle.awaits_lease && !handle.HasLocks() &&
+         table.GetEnvironment().scheduler.GetTime() >= entry->next_watch_time &&
+         !table.IsContended(entry->file.key) &&
+         std::ranges::any_of(entry->handles, &LeaseHandle::CanWrite);
+}
+
+void PrepareWatch(LeaseTable& table, HandleClaim& handle) {
+  handle.has_missed_change = false;
+  // Without a file size, the master first recalls the delegations that would refuse this request.
+  PrepareLeaseGrant(table, handle, {.caching = kRead}, /*is_delegated=*/false);
+}
+
+void StartWatch(LeaseTable& table, HandleClaim& handle) {
+  if (!std::exchange(handle.awaits_lease, false)) return;
+  LeaseEntry& entry = *handle.lease;
+  --entry.file.request_count;
+  const Caching allowed = GetAllowedCaching(table, entry.file, handle, {.caching = kRead}, &entry);
+  table.ChangeLease(entry, [allowed](FileLease& lease) {
+    if (lease.IsIdle()) lease.WatchChanges(allowed);
+    return std::nullopt;
+  });
+  if (!HasAny(allowed, kRead))
+    entry.next_watch_time = table.GetEnvironment().scheduler.GetTime() + kRefusedRequestInterval;
+  table.UpdateFile(entry.file);
+}
+
 bool MustBreakOwnLease(const LeaseTable& table, const LeaseRequest& request) {
   const HandleClaim* sibling =
       request.is_key_of_inode && request.key ? table.FindHandle(*request.key) : nullptr;

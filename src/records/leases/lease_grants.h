@@ -13,11 +13,17 @@ Task<> WaitForCachingClaim(LeaseTable& table, RecordKey key);
 // so no notification precedes the answer. Returns nullopt if the handle gets no lease.
 std::optional<LeaseState> GrantLease(LeaseTable& table, LeaseHandle handle,
                                      const LeaseRequest& request);
+// Returns true if the handle's lease can write, and another client's change would send it no break.
+bool CanWatchChanges(LeaseTable& table, const HandleClaim& handle);
+// These two renew FileLease::WatchChanges, with WaitForCachingClaim between them. The first
+// requires CanWatchChanges.
+void PrepareWatch(LeaseTable& table, HandleClaim& handle);
+void StartWatch(LeaseTable& table, HandleClaim& handle);
 // Returns true if the open must first break the write caching of its own lease. Linux applies each
 // response to all handles of the file, and without a break would not send its locks and pages.
 bool MustBreakOwnLease(const LeaseTable& table, const LeaseRequest& request);
 // Returns true if the handle's client could have cached writes after an immediate GrantLease.
-// Requires: `request` has a key, and replaces no lost lease.
+// The lost lease that `request` replaces does not count.
 bool WouldCacheWrites(LeaseTable& table, const HandleClaim& handle, const LeaseRequest& request);
 // Returns true if GrantLease could add write caching to an existing lease, once it has no backup.
 bool MayGainWriteCaching(const LeaseTable& table, const HandleClaim& handle,

@@ -55,6 +55,9 @@ struct LeaseEntry {
   std::unique_ptr<LeaseBreak> last_break;  // Null once the client has acknowledged it.
   // From a Linux client's reconnection until a break is repeated; see linux_client/linux_breaks.h.
   std::optional<Time> reconnection_time;
+  // Until then, its file has a record of the lease's changes; see files::CacheOwners.
+  Time change_period_end = Time::min();
+  Time next_watch_time;  // After a refusal of PrepareWatch.
   // It is moving between nodes, or has only handle caching, so no open may share it.
   bool is_provisional = false;
   bool is_arriving = false;  // Its previous node still has its connection, so a break waits.

@@ -11,6 +11,13 @@ using locking::EntryId;
 // Of one record. Bounds the recalls that one operation can cause.
 constexpr std::size_t kMaxDelegationCount = 4096;
 
+// The request of an open has the file's size, and is refused at once instead. One for only read
+// caching without that size comes from PrepareWatch, whose read would stay unprotected.
+bool AwaitsRecalls(const wire::Operation::Caching& request) {
+  return request.is_adoption() || (request.caching() == ToInteger(locking::Caching::kRead) &&
+                                   !request.has_file_size() && request.live_open_ids().empty());
+}
+
 // Returns the delegations on whose grants the result of `operation` can depend.
 std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operation) {
   const locking::DelegationSet& delegations = record.delegations->scopes;
@@ -38,7 +45,7 @@ std::vector<EntryId> FindConflicts(Record& record, const wire::Operation& operat
       break;
     }
     case wire::Operation::kAcquireCaching:
-      if (operation.acquire_caching().is_adoption()) {
+      if (AwaitsRecalls(operation.acquire_caching())) {
         ids = FindDelegationsAgainstCaching(record, operation.acquire_caching());
       }
       break;

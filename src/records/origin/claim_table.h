@@ -43,6 +43,7 @@ struct HandleClaim : boost::intrusive::list_base_hook<> {
   bool is_open_granted = false;    // False for a pending open and for a name lock.
   bool needs_versions = false;     // See OpenRequest.
   bool is_guard = false;  // It keeps other nodes from writing during the file's stable period.
+  bool must_record_lock = false;  // See files::CacheOwners::RecordLock.
 
   // Also true while a request is pending, even if that is for a reservation.
   bool HasLocks() const { return pending_request_count > 0 || (ranges && ranges->HasLocks()); }

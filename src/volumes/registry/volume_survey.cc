@@ -77,6 +77,13 @@ SystemResult<std::uint64_t> ReadCapacity(FileSystem& file_system, const MountEnt
   });
 }
 
+// Requires: the mounts have different devices. Linux gives the NFS mounts of one file system one
+// device if their options, which name the server, are equal.
+bool AreDistinctExports(const MountEntry& mount, const MountEntry& other_mount) {
+  return mount.info.type == "nfs4" && mount.info == other_mount.info &&
+         mount.info.options.find("nosharecache") == std::string::npos;
+}
+
 // Finds out whether one mount shows a subtree of the other.
 SystemResult<SearchOutcome> CompareMounts(FileSystem& file_system, const std::string& path,
                                           const MountEntry& mount, const std::string& other_path,
@@ -226,25 +233,28 @@ RequestResult<std::optional<VolumeRoot>> FindSecondMount(FileSystem& file_system
         CompareMounts(file_system, subject.path, own_mount, root->path, mount, probe);
     if (!outcome) return fail(DescribeRoot(*root), outcome.error());
     if (outcome == SearchOutcome::kFound) return find_first_mount(*root);
-    // Nobody can specify a nested volume's ID. It shares that of the mount that contains it.
     if (outcome != SearchOutcome::kIncomplete ||
-        (subject.IsNested() && mount.id != own_mount.parent_id)) {
+        (subject.IsNested() && AreDistinctExports(mount, own_mount))) {
       continue;
     }
-    // A subtree with a quota has its own capacity, so that decides only for a root that has to be
-    // served without an administrator: a nested volume, or an existing share.
-    const bool can_refuse = !subject.IsNested() && root->file_system_id != subject.file_system_id;
-    if (can_refuse || ReadCapacity(file_system, mount) == ReadCapacity(file_system, own_mount))
+    // A subtree with a quota has its own capacity, so that decides only for an existing root.
+    if (root->file_system_id != subject.file_system_id ||
+        ReadCapacity(file_system, mount) == ReadCapacity(file_system, own_mount)) {
       undecided_root = root;
+    }
   }
-  if (undecided_root != nullptr && subject.IsNested()) return find_first_mount(*undecided_root);
+  if (undecided_root != nullptr && subject.IsNested() &&
+      undecided_root->file_system_id == subject.file_system_id) {
+    return find_first_mount(*undecided_root);
+  }
   if (undecided_root != nullptr) {
-    return FailRequest(
-        Status::kInvalidParameter,
-        "cannot compare path={:?} with {}, whose mount cannot be searched completely; pass "
-        "--file-system-id={} if both "
-        "are on the same storage, and otherwise an ID that no share has",
-        subject.path, DescribeRoot(*undecided_root), undecided_root->file_system_id);
+    return FailRequest(Status::kInvalidParameter,
+                       "cannot compare path={:?} with {}, whose mount cannot be searched "
+                       "completely; {} --file-system-id={} if both are on the same storage, and "
+                       "otherwise an ID that no share has",
+                       subject.path, DescribeRoot(*undecided_root),
+                       subject.IsNested() ? "add a share of that path, and pass" : "pass",
+                       undecided_root->file_system_id);
   }
   for (const auto& [id, root] : absent_shares) {
     if (present_ids.contains(id)) continue;

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -19,6 +20,7 @@ from test_stale_names import ext4_directory, is_inode_free  # noqa: F401
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10
+CHANGE_PERIOD = 1.5  # Seconds after a write in which a direct change counts as concurrent with it.
 END_OF_FILE_CLASS, OWNERS_KEY = 20, "user.godwit.cache_owners"
 
 
@@ -179,6 +181,51 @@ def test_direct_change_refuses_the_lost_handle(start_cluster, connect_smb, has_w
         connect_smb(cluster, previous_session_id=old_client.session_id).open_file("file", "r")
     (cluster.share_directory / "file").write_bytes(b"saved")
     connect_smb(cluster, 0, CachingLinuxClient).assert_refusal("file", handle)
+
+
+@pytest.mark.parametrize("change", ["write", "restoration", "none"])
+@pytest.mark.parametrize("clock_offset", [None, 3600])
+def test_cached_write_replaces_no_direct_change(
+        start_cluster, start_slow_cluster, connect_smb, faulty_environment, monkeypatch,
+        clock_offset, change):
+    """With `clock_offset`, the file is on network storage, whose clock is not the node's."""
+    if clock_offset is None:
+        cluster = start_cluster(1)
+    else:
+        cluster, _ = start_slow_cluster(1)
+        monkeypatch.setenv("LD_PRELOAD", str(faulty_environment["LD_PRELOAD"]))
+        monkeypatch.setenv("CLOCK_OFFSET_SECONDS", str(clock_offset))
+        restart_cluster(cluster)
+    path = cluster.share_directory / "file"
+    save_file(connect_smb(cluster))
+    os.utime(path, (1e9, 1e9))
+    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
+    crash_cluster(cluster)
+    time.sleep(CHANGE_PERIOD + 0.1)
+    if change == "none":
+        path.chmod(0o640)  # It advances only the change time.
+    else:
+        path.write_bytes(b"saved")
+    if change == "restoration":
+        os.utime(path, (1e9, 1e9))
+    status = connect_smb(cluster, 0, CachingLinuxClient).reconnect_handle("file", handle).status
+    # After OBJECT_NAME_NOT_FOUND, Linux opens the path again and writes its pages.
+    assert status == (Status.OBJECT_NAME_NOT_FOUND if change == "none" else Status.FILE_CLOSED)
+
+
+def test_slow_write_is_not_taken_for_a_direct_change(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    handle = old_client.open_persistent("file")
+    with ThreadPoolExecutor() as executor:
+        with storage.add_rule("write", path="data/file", block=True) as rule:
+            write = executor.submit(old_client.write_data, handle.file_id, 0, b"own")
+            rule.wait_until_blocked()
+            time.sleep(CHANGE_PERIOD + 0.5)
+        assert write.result() == Status.SUCCESS
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
 
 
 @pytest.mark.parametrize("has_second_loss", [False, True])

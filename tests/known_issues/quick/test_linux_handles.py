@@ -3,35 +3,9 @@
 from expected_failure import expect_failure, known_issue
 from smb.raw_client import Status
 from smb.test_lost_leases import (OPEN, CachingLinuxClient, crash_cluster,
-                                  encode_persistent_request, open_written_file, save_file)
+                                  encode_persistent_request, open_written_file)
 
 pytestmark = known_issue
-
-
-def test_lost_lock_is_reported_after_another_holder(start_cluster, connect_smb, connect):
-    cluster = start_cluster(1)
-    old_client = connect_smb(cluster, 0, CachingLinuxClient)
-    handle = old_client.open_persistent("file")
-    assert old_client.lock_range(handle.file_id) == Status.SUCCESS
-    crash_cluster(cluster)
-    with connect(cluster).open("data", "file", "r", "rwd") as other_handle:
-        other_handle.lock(0, 10)
-    client = connect_smb(cluster, 0, CachingLinuxClient)
-    status = client.reconnect_handle("file", handle).status
-    with expect_failure():
-        assert status == Status.FILE_CLOSED
-
-
-def test_cached_write_replaces_no_direct_change(start_cluster, connect_smb):
-    cluster = start_cluster(1)
-    save_file(connect_smb(cluster))
-    handle = open_written_file(connect_smb(cluster, 0, CachingLinuxClient))
-    crash_cluster(cluster)
-    (cluster.share_directory / "file").write_bytes(b"restored")
-    status = connect_smb(cluster, 0, CachingLinuxClient).reconnect_handle("file", handle).status
-    # After OBJECT_NAME_NOT_FOUND, Linux opens the path again and writes its pages.
-    with expect_failure():
-        assert status == Status.FILE_CLOSED
 
 
 def test_creator_in_a_drop_box_replaces_its_lost_handle(start_cluster, connect_socket):

@@ -54,6 +54,37 @@ TEST(CacheOwnerListTest, ClosedOwnerDetectsADirectChangeUntilItsOwnChange) {
   EXPECT_EQ(resumed.GetLostCache(kKey, grant_id), kValid);
 }
 
+TEST(CacheOwnerListTest, ChangePeriodAdmitsOnlyItsOwnersTimes) {
+  const WallTime start_time(1000s);
+  CacheOwnerList owners("");
+  const std::uint32_t grant_id = owners.AddOwner(kKey, /*is_caching=*/true, /*seed=*/0);
+  owners.StartChangePeriod(kKey, start_time, /*keeps_time=*/false);
+  const auto get_cache = [&](Duration modification_offset, Duration change_offset) {
+    CacheOwnerList copy = owners;
+    copy.DetectDirectChange({.modification_time = start_time + modification_offset,
+                             .change_time = start_time + change_offset});
+    return copy.GetLostCache(kKey, grant_id);
+  };
+  EXPECT_EQ(get_cache(-60s, 0s), kValid);  // The announced write has not landed.
+  EXPECT_EQ(get_cache(1s, 60s), kValid);   // A rename has followed it.
+  EXPECT_EQ(get_cache(2s, 2s), kOutdated);
+  EXPECT_EQ(get_cache(-60s, 2s), kOutdated);
+  owners.RecordTime({.modification_time = start_time - 60s});
+  EXPECT_EQ(get_cache(-60s, 2s), kValid);
+}
+
+TEST(CacheOwnerListTest, AnotherClientsLockOutlastsAFlushAndOutdatesNoWrite) {
+  CacheOwnerList owners("");
+  const std::uint32_t grant_id = owners.AddOwner(kKey, /*is_caching=*/true, /*seed=*/0);
+  owners.RecordLock(kKey);
+  EXPECT_TRUE(owners.HasOnlyOwnLocks(kKey, grant_id));
+  owners.RecordLock(kOtherKey);
+  EXPECT_EQ(owners.GetLostCache(kKey, grant_id), kValid);
+  owners.MarkFlushed(kKey);
+  EXPECT_EQ(owners.AddOwner(kKey, /*is_caching=*/true, /*seed=*/1), grant_id);
+  EXPECT_FALSE(owners.HasOnlyOwnLocks(kKey, grant_id));
+}
+
 TEST(CacheOwnerListTest, DroppedOrDamagedEntryRefusesItsHandle) {
   CacheOwnerList owners("");
   const std::uint32_t grant_id = owners.AddOwner(kKey, /*is_caching=*/true, /*seed=*/0);

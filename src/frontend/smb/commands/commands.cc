@@ -1,5 +1,7 @@
 #include "frontend/smb/commands/commands.h"
 
+#include "frontend/smb/linux_client/linux_handles.h"
+
 namespace godwit::frontend::smb {
 namespace {
 
@@ -26,16 +28,39 @@ bool IsIpcTree(const ChainState& chain) {
 }
 
 template <typename Request>
+Task<Status> CallOnHandle(Exchange& exchange, const Request& request, const FileId& file_id,
+                          Task<Status> (*handler)(Exchange&, Request)) {
+  Status status = exchange.SelectHandle(file_id);
+  if (status == Status::kSuccess && UsesInterruptedLock(exchange))
+    status = Status::kUnexpectedIoError;
+  return status == Status::kSuccess ? handler(exchange, request) : ReturnStatus(status);
+}
+
+template <typename Request>
+Task<Status> CallAfterReconnection(Exchange& exchange, Request request,
+                                   Task<Status> (*handler)(Exchange&, Request)) {
+  const FileId file_id = co_await WaitForReconnection(exchange, request.file_id);
+  const Status status = CheckScope(exchange.chain, Scope::kTree);
+  if (status != Status::kSuccess) co_return status;
+  co_return co_await CallOnHandle(exchange, request, file_id, handler);
+}
+
+template <typename Request>
 Task<Status> CallHandler(Exchange& exchange, Scope scope,
                          Task<Status> (*handler)(Exchange&, Request)) {
-  Status status = CheckScope(exchange.chain, scope);
+  const Status status = CheckScope(exchange.chain, scope);
   if (status != Status::kSuccess) return ReturnStatus(status);
   const auto request = ReadStructure<Request>(exchange.message, sizeof(Header));
   if (!request || request->structure_size != Request{}.structure_size) {
     return ReturnStatus(Status::kInvalidParameter);
   }
-  if constexpr (requires { request->file_id; }) status = exchange.SelectHandle(request->file_id);
-  return status == Status::kSuccess ? handler(exchange, *request) : ReturnStatus(status);
+  if constexpr (requires { request->file_id; }) {
+    return PrecedesReconnection(exchange, request->file_id)
+               ? CallAfterReconnection(exchange, *request, handler)
+               : CallOnHandle(exchange, *request, request->file_id, handler);
+  } else {
+    return handler(exchange, *request);
+  }
 }
 
 }  // namespace

@@ -5,7 +5,8 @@
 #include "files/handles/handle.h"
 #include "frontend/smb/commands/commands.h"
 #include "frontend/smb/commands/file_controls.h"
-#include "frontend/smb/linux_client/linux_opens.h"
+#include "frontend/smb/linux_client/linux_handles.h"
+#include "frontend/smb/linux_client/linux_writes.h"
 #include "records/leases/lease_table.h"
 
 namespace godwit::frontend::smb {
@@ -33,6 +34,15 @@ Task<Status> ChangeLocks(Exchange& exchange, LockRequest request, sessions::Lock
   }
   // An unlock follows the handle's earlier changes, and a later lock must not overtake it.
   co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
+  if (PrecedesReconnection(exchange, request.file_id) &&
+      HasAppliedLocks(exchange, {elements.data(), elements.size()})) {
+    co_await exchange.GetCoreSession().GetLeaseConfirmer().Confirm();
+    co_await EndLockChange(exchange, Status::kSuccess);
+    AppendStructure(exchange.output, EmptyBody{});
+    co_return Status::kSuccess;
+  }
+  const bool is_from_linux = exchange.IsFromLinux();
+  if (is_from_linux) co_await BeginLockChange(exchange);
   ServerContext& server = exchange.connection.GetServer();
   const sessions::RequestId request_id =
       exchange.connection.GetRequestId(exchange.header.message_id);
@@ -59,7 +69,7 @@ Task<Status> ChangeLocks(Exchange& exchange, LockRequest request, sessions::Lock
       *exchange.chain.handle_id, {elements.data(), elements.size()}, std::move(wait_options),
       sequence);
   if (is_cancelled && version == Fail(Status::kLockNotGranted)) co_return Status::kCancelled;
-  if (version == Fail(Status::kLockNotGranted)) co_await HandleRefusedLock(exchange);
+  if (is_from_linux) co_await EndLockChange(exchange, version ? Status::kSuccess : version.error());
   if (!version) co_return version.error();
   exchange.has_grant = true;
   AppendStructure(exchange.output, EmptyBody{});
@@ -101,6 +111,9 @@ std::optional<CachedWrites::Write> TrackCachedWrite(const Exchange& exchange) {
 
 Task<Status> ExecuteRead(Exchange& exchange, ReadRequest request) {
   if (!exchange.IsPayloadSizeValid(request.length)) co_return Status::kInvalidParameter;
+  // A store to a mapped page writes all of it back, and Linux discards that page only at a break.
+  if (exchange.IsFromLinux() && request.offset % kLinuxPageSize == 0)
+    co_await exchange.GetCoreSession().GetClientCaches().WatchChanges(*exchange.chain.handle_id);
   Buffer& output = exchange.output;
   const std::size_t body_offset = output.size();
   const std::size_t data_offset = body_offset + sizeof(ReadResponse);
@@ -122,6 +135,8 @@ Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
   if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
   const auto cached_write = TrackCachedWrite(exchange);
   co_await WaitForCopies(exchange, {request.offset, data->size()});
+  if (MayRepeatPartialWrite(exchange) && co_await ErasesRestOfPage(exchange, request.offset, *data))
+    co_return Status::kUnexpectedIoError;
   const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
   if (status != Status::kSuccess) co_return status;
   if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();

@@ -20,8 +20,7 @@ constexpr Duration kBreakTimeout = 10s;
 constexpr Duration kFirstBreakInterval = 200ms;
 // Linux caches a file's size for 1 s. The rest is for the storage's clock.
 constexpr Duration kAttributeCacheAge = 3s;
-// Linux reconnects its handles one after another, without a pause.
-constexpr Duration kReconnectionTimeout = 5s;
+constexpr Duration kReconnectionTimeout = ReconnectionState::kReconnectionTimeout;
 
 // Linux ignores the state of a break unless its epoch is newer than the lease's, which is unknown.
 constexpr std::uint16_t kNewestEpoch = INT16_MAX;
@@ -35,9 +34,8 @@ bool MeansNotFound(Status status) {
          status == Status::kBadNetworkName || status == kNoSuchFile;
 }
 
-// Returns true for version 6.10 or later, which has replaced the client's I/O paths.
 bool HasNetfs(const Exchange& exchange) {
-  return exchange.connection.GetNegotiation().GetSystemVersion() >= 0x060A;
+  return exchange.connection.GetNegotiation().GetSystemVersion() >= kFirstNetfsVersion;
 }
 
 Time GetServingTime(const Exchange& exchange) {
@@ -131,9 +129,8 @@ Task<OpenOrigin> FindOpenOrigin(const Exchange& exchange, records::LeaseKey key)
 }
 
 void RecordReconnection(const Exchange& exchange, const std::optional<records::LeaseKey>& key) {
-  if (!key || !HasNetfs(exchange)) return;
   ReconnectionState& state = *exchange.chain.session->reconnection_state;
-  if (state.reconnected_keys.size() < ReconnectionState::kMaxKeyCount)
+  if (key && HasNetfs(exchange) && state.reconnected_keys.size() < ReconnectionState::kMaxKeyCount)
     state.reconnected_keys.insert(*key);
   state.last_reconnection_time = GetServingTime(exchange);
   state.break_progress.NotifyAll();
@@ -185,8 +182,10 @@ Task<Result<sessions::OpenedFile>> ReplaceLostHandle(Exchange& exchange, session
   if (file) {
     replacements.erase(lost_id);
     NoteReconnection(exchange, *file);
-    exchange.chain.session->reconnection_state->relocking_handles[file->handle_id] =
-        exchange.header.process_id;
+    ReconnectionState& state = *exchange.chain.session->reconnection_state;
+    state.relocking_handles[file->handle_id] = {exchange.header.process_id, tags.grant_id};
+    if (state.replaced_handles.size() < ReconnectionState::kMaxKeyCount)
+      state.replaced_handles[lost_id] = file->handle_id;
   }
   if (can_cache && (!file || !file->lease || file->lease->caching == Caching::kNone))
     EndCaching(exchange, *lease->key, file && file->grant_id != files::kInvalidGrantId);
@@ -368,14 +367,6 @@ bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& 
                                        {{key, Caching::kNone, /*epoch=*/0}, kUnbrokenState});
   }
   return true;
-}
-
-Task<> HandleRefusedLock(const Exchange& exchange) {
-  const auto& handles = exchange.chain.session->reconnection_state->relocking_handles;
-  const auto handle = handles.find(*exchange.chain.handle_id);
-  if (handle == handles.end() || handle->second != exchange.header.process_id) co_return;
-  exchange.connection.GetServer().environment.counters.Increment("smb.lost_locks");
-  std::ignore = co_await exchange.GetCoreSession().GetCloser().Close(*exchange.chain.handle_id);
 }
 
 }  // namespace godwit::frontend::smb

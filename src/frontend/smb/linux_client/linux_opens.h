@@ -48,8 +48,4 @@ std::optional<HandleTags> MakeHandleTags(const Exchange& exchange,
 bool AcknowledgePendingBreak(const Exchange& exchange, const records::LeaseKey& key,
                              records::Caching retained);
 
-// Closes the handle if the lock is one of the lost handle that it has replaced. Linux ignores that
-// refusal, so only a failing descriptor tells the program.
-Task<> HandleRefusedLock(const Exchange& exchange);
-
 }  // namespace godwit::frontend::smb

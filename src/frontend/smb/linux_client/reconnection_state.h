@@ -13,6 +13,10 @@
 
 namespace godwit::frontend::smb {
 
+// Version 6.10 has replaced the client's I/O paths with netfs.
+inline constexpr std::uint16_t kFirstNetfsVersion = 0x060A;
+inline constexpr std::uint64_t kLinuxPageSize = 4096;  // The least.
+
 // The fields in which the open that replaces a lost handle equals its failed reconnection.
 struct ReplacementKey {
   std::uint32_t process_id = 0;
@@ -34,6 +38,12 @@ struct ReconnectionState {
     Time expiry_time = Time::max();
   };
 
+  // The thread of `process_id` may still be sending the locks of the lost handle again.
+  struct Relock {
+    std::uint32_t process_id = 0;
+    std::uint32_t lost_grant_id = files::kNoGrantId;
+  };
+
   struct PendingBreak {
     int open_count = 0;  // Of those that await it.
     bool is_acknowledged = false;
@@ -41,6 +51,8 @@ struct ReconnectionState {
 
   static constexpr std::size_t kMaxKeyCount = 1 << 14;
   static constexpr Duration kReplayPeriod = 30s;
+  // Linux reconnects its handles one after another, without a pause.
+  static constexpr Duration kReconnectionTimeout = 5s;
 
   explicit ReconnectionState(Scheduler& scheduler) : break_progress(scheduler) {}
 
@@ -54,7 +66,8 @@ struct ReconnectionState {
     const auto handle = relocking_handles.find(handle_id);
     if (handle != relocking_handles.end() && header.GetCommand() != Command::kLock &&
         header.GetCommand() != Command::kQueryInfo &&
-        (header.process_id == handle->second || header.GetCommand() == Command::kClose)) {
+        (header.process_id == handle->second.process_id ||
+         header.GetCommand() == Command::kClose)) {
       relocking_handles.erase(handle);
     }
   }
@@ -69,8 +82,8 @@ struct ReconnectionState {
   std::set<records::LeaseKey> reconnected_keys;
   Time last_reconnection_time = Time::min();
   Time replay_deadline = Time::min();
-  // The replacements whose locks the thread of that process ID may still be sending again.
-  std::map<sessions::HandleId, std::uint32_t> relocking_handles;
+  std::map<sessions::HandleId, Relock> relocking_handles;             // By the replacement.
+  std::map<sessions::HandleId, sessions::HandleId> replaced_handles;  // The same by the lost one.
   WaitQueue break_progress;
 };
 

@@ -16,7 +16,6 @@ using locking::Caching;
 // Each expiry visits all guards.
 constexpr Duration kMinExpiryInterval = 50ms;
 constexpr std::size_t kHolderCount = 2;
-constexpr std::size_t kMaxNameCount = 8;  // Of a guard. One rename has up to three.
 // For the delivery of a restoration's answer, or for a move and the repetition after that.
 constexpr Duration kRepetitionTimeout = 5s;
 // Between two restorations at one master, while the clients of a dead node still reconnect.
@@ -39,18 +38,25 @@ bool CanUseEntry(locking::EntryId required_id, std::uint64_t id) {
   return required_id == locking::EntryId{} || ToInteger(required_id) == id;
 }
 
-bool NeedsUnlink(const Record& record) {
-  return std::ranges::any_of(record.table.GetOpens().GetLinkStates(),
-                             &locking::LinkState::NeedsUnlink);
-}
-
-// Another hard link's removal leaves the file, unless the guard's names are outdated.
-bool IsRemoved(const Record& record, const OrphanGuard& guard) {
-  const auto has_name = [&](const locking::LinkName& name) { return guard.HasName(name.hash); };
-  return std::ranges::any_of(record.table.GetOpens().GetLinkStates(), [&](const auto& link) {
-    return link.NeedsUnlink() && (!guard.has_birth_time || guard.HasName(link.original_name) ||
-                                  std::ranges::any_of(link.names, has_name));
-  });
+// Gives `guard` the new names of its link. Returns false if that link is being removed. Another
+// hard link's removal leaves the file, unless the guard's names are outdated.
+bool FollowLink(const Record& record, OrphanGuard& guard) {
+  const auto is_known = [&](const locking::LinkName& name) { return guard.HasName(name.hash); };
+  for (const locking::LinkState& link : record.table.GetOpens().GetLinkStates()) {
+    const bool is_own =
+        guard.HasName(link.original_name) || std::ranges::any_of(link.names, is_known);
+    if (link.NeedsUnlink() && (is_own || !guard.has_birth_time)) return false;
+    if (!is_own || std::ranges::all_of(link.names, is_known)) continue;
+    guard.RemoveReadCaching();  // The rename would have broken its handle caching.
+    std::erase_if(guard.names, [&](const locking::LinkName& name) {
+      return !name.path.empty() &&
+             std::ranges::count(link.names, name.hash, &locking::LinkName::hash) == 0;
+    });
+    for (const locking::LinkName& name : link.names) {
+      if (!is_known(name)) guard.names.push_back({name.hash, name.path});
+    }
+  }
+  return true;
 }
 
 wire::OperationResult MakeResult(Status status) {
@@ -184,7 +190,6 @@ std::optional<wire::OperationResult> OrphanGuards::InterceptOperation(
     environment_.counters.Increment("durable.enforced");
     return MakeResult(Status::kRetry);
   }
-  if (!operation.update_link().names().empty()) RecordRename(*entries, operation.update_link());
   // The replacement of a file that nobody has open leaves no trace in the record.
   if (operation.open().is_replacing()) RemoveGuards(key, HandleEnd::kConflict);
   // The record can become implied, and is then rebuilt from claims that lack a closing handle.
@@ -644,23 +649,6 @@ void OrphanGuards::AdmitSuccessors(const RecordKey& key, Record& record,
   }
 }
 
-void OrphanGuards::RecordRename(Entries& entries, const wire::Operation::UpdateLink& update) {
-  for (Entry* entry : ListGuards(entries)) {
-    const auto has_name = [entry](const wire::LinkName& name) {
-      return entry->HasName(locking::NameHash{name.hash()});
-    };
-    if (std::ranges::none_of(update.names(), has_name)) continue;
-    entry->RemoveReadCaching();
-    for (const wire::LinkName& message : update.names()) {
-      const locking::LinkName name{locking::NameHash{message.hash()}, message.path()};
-      if (name.IsHidden()) continue;
-      std::erase(entry->names, name);
-      if (entry->names.size() == kMaxNameCount) entry->names.erase(entry->names.begin());
-      entry->names.push_back(name);
-    }
-  }
-}
-
 void OrphanGuards::AddBarriers(const RecordKey& key, Entry& entry) {
   entry.barrier_id = {};
   if (!entry.is_enforced || entry.locks.empty()) return;
@@ -682,7 +670,8 @@ OrphanGuards::Entries* OrphanGuards::ExamineRecord(const RecordKey& key, Record&
   if (file == files_.end()) return nullptr;
   CountBulkStep();
   Entries& entries = file->second;
-  const bool may_affect_all = NeedsUnlink(record) || entries.summary.MayConflict(record);
+  const bool may_affect_all =
+      !record.table.GetOpens().GetLinkStates().empty() || entries.summary.MayConflict(record);
   for (Entry* entry : may_affect_all ? ListGuards(entries) : ListGuardsWithLocks(entries)) {
     if (!ApplyConflicts(record, *entry)) continue;
     EndGuard(key, *entry, HandleEnd::kConflict);
@@ -700,7 +689,7 @@ void OrphanGuards::ExamineGuard(const RecordKey& key, std::uint64_t id) {
 }
 
 bool OrphanGuards::ApplyConflicts(Record& record, Entry& entry) {
-  if (IsRemoved(record, entry)) return true;
+  if (!FollowLink(record, entry)) return true;
   if (OrphanExclusion::ForCaching(entry.caching).HasConflict(record)) {
     // The client's cached writes cannot be sent after another client has opened the file.
     // After the lease's adoption, the cause can be another handle of that lease.

@@ -165,8 +165,6 @@ class OrphanGuards {
   // Ends the guards, and removes the barriers, that would block a waiter to which the dead node has
   // handed its lock, as `operation` reports.
   void AdmitSuccessors(const RecordKey& key, Record& record, const wire::Operation& operation);
-  // Gives the guards of a link that `update` renames its new names, and ends their handle caching.
-  void RecordRename(Entries& entries, const wire::Operation::UpdateLink& update);
   void AddBarriers(const RecordKey& key, Entry& entry);
   void EndEnforcement(const RecordKey& key, Entry& entry);
   // Ends the guards, or their caching, with which an entry of the record conflicts. Returns the
@@ -174,7 +172,7 @@ class OrphanGuards {
   Entries* ExamineRecord(const RecordKey& key, Record& record);
   // Does the same for the guard `id` only, if the record exists.
   void ExamineGuard(const RecordKey& key, std::uint64_t id);
-  // Returns true if the guard must end. Otherwise, it can lose its read caching.
+  // Returns true if the guard must end. Otherwise, it can lose its read caching, and gain names.
   static bool ApplyConflicts(Record& record, Entry& entry);
   // Returns true if the orphan of `entry` conflicts with another one that is enforced.
   static bool ConflictsWithEnforcedGuard(const Entries& entries, const Entry& entry);

@@ -566,14 +566,14 @@ TEST_F(RestorationTest, HandleSurvivesACrashDuringARenameThroughAnotherHandle) {
 
 TEST_F(RestorationTest, HandleSurvivesACrashAtAnyStepOfAnotherClientsRename) {
   // The last delay lets the rename end, and the first lets it start after the death.
-  for (Duration delay{}; delay < 60ms; delay += 3ms) {
+  for (Duration delay{}; delay < 60ms; delay += 1ms) {
     SCOPED_TRACE(fmt::format("delay={}ms", delay / 1ms));
     owner = nullptr;
     documents.clear();
     StartCluster(CreateCrashScenario());
-    for (int index = 0; index < 8; ++index)
+    for (int index = 0; index < 24; ++index)
       documents.push_back(OpenDocument(index, {.is_persistent = true}));
-    const sessions::SessionPointer renamer = cluster->Connect(delay / 3ms % 2 == 0 ? 0 : 3);
+    const sessions::SessionPointer renamer = cluster->Connect(delay / 1ms % 2 == 0 ? 0 : 3);
     std::deque<std::string> paths;
     std::deque<Future<Status>> renames;
     for (const Document& document : documents) {

@@ -89,7 +89,8 @@ bool ChannelSet::IsBreakDelayed(sessions::HandleId handle_id,
                                 const records::LeaseBreak& notification) const {
   const CachedWrites& writes = GetOldest().connection->GetServer().cached_writes;
   return std::ranges::any_of(
-             channels_, [](const Channel& channel) { return channel.connection->HoldsFrames(); }) ||
+             channels_,
+             [](const Channel& channel) { return channel.connection->DelaysFrames(); }) ||
          (!HasAny(notification.retained, records::Caching::kWrite) &&
           writes.HasWrite(CachedWrites::GetOwner(notification.previous, handle_id)));
 }

@@ -263,6 +263,14 @@ void ClientConnection::SendDeferredBreaks() {
     SendResponses(message, /*encrypting_session_id=*/0);
 }
 
+std::shared_ptr<void> ClientConnection::ReserveFrame(std::size_t byte_count, Callback admit) {
+  is_frame_deferred_ = true;
+  return request_window_.ReserveFrame(byte_count, [this, admit = std::move(admit)]() mutable {
+    is_frame_deferred_ = false;
+    admit();
+  });
+}
+
 void ClientConnection::UpdateFlowControl() {
   if (!IsOpen()) return;
   platform::ClientSocket& socket = transport_->GetSocket();

@@ -99,6 +99,8 @@ class ClientConnection final
   bool IsOpen() const { return transport_ != nullptr && close_callbacks_.empty(); }
   bool CanDropFrames() const { return frame_gate_.CanDropFrames(); }
   bool HoldsFrames() const { return request_gate_.IsHolding() || frame_gate_.HasHeldFrames(); }
+  // Returns true if the node keeps a frame of the client from starting, or from arriving.
+  bool DelaysFrames() const { return HoldsFrames() || is_frame_deferred_; }
   // Returns true if all of its sessions would continue without it.
   bool IsRedundant() const;
   // Returns true if it has sessions, which would all continue without it outside a move.
@@ -171,9 +173,7 @@ class ClientConnection final
 
   void HandleRequests(std::unique_ptr<RequestFrame> frame) override;
   void HandleBufferChange() override { UpdateFlowControl(); }
-  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) override {
-    return request_window_.ReserveFrame(byte_count, std::move(admit));
-  }
+  std::shared_ptr<void> ReserveFrame(std::size_t byte_count, Callback admit) override;
   void HandleClosed(std::string_view protocol_error) override;
 
   // Shared with the I/O loop.
@@ -207,6 +207,7 @@ class ClientConnection final
   bool has_authenticated_ = false;
   Timer reset_timer_;  // Pending without an authenticated session, or after an overflow or a drain.
   bool has_overflowed_ = false;
+  bool is_frame_deferred_ = false;  // It waits for memory.
   bool is_lost_ = false;
   std::shared_ptr<ReconnectionState> reconnection_state_;
   Negotiation negotiation_;

@@ -119,6 +119,29 @@ def test_only_a_silent_holder_loses_its_lease(start_slow_cluster, connect_leasin
     run_concurrently(check_case, [["slow_writes"], ["blocked_write"], ["unrelated_writes"]])
 
 
+def test_write_back_that_waits_for_memory_keeps_its_lease(start_cluster, connect_leasing):
+    cluster = start_cluster(1, arguments=["--set=memory_budget_mib=16"])
+    holder, other, *uploaders = [connect_leasing(cluster) for _ in range(6)]
+    handle = holder.open_leased("file")
+    for uploader in uploaders:  # Their incomplete frames take the user's part, and its overdraft.
+        uploader.socket.sendall(struct.pack(">I", 2 << 20))
+    other.send_open("file")
+    notification = holder.receive_break()
+    time.sleep(0.5)
+    holder.socket.settimeout(None)
+    data = bytes(1 << 20)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(holder.send_request, Command.WRITE, encode_write(handle.file_id, 0, data),
+                        len(data))
+        time.sleep(BREAK_TIMEOUT + 1.5)
+        assert (cluster.share_directory / "file").stat().st_size == 0
+        for uploader in uploaders:
+            uploader.close()
+    assert holder.receive_final_response().status == Status.SUCCESS
+    holder.acknowledge_break(notification)
+    assert other.receive_final_response().body[48:56] == struct.pack("<Q", len(data))
+
+
 def test_rate_limit_delays_no_acknowledgement(fresh_cluster, connect_leasing):
     holder, other = connect_leasing(fresh_cluster, 0), connect_leasing(fresh_cluster, 1)
     handle, unrelated_id = holder.open_leased("file"), holder.open_file("unrelated")

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | A file is renamed through another node, or by a native client without a handle. A later crash loses its durable handles | Only a rename through an SMB or native handle of the same node updated their backups' paths | Every opener already learns a link's names before the storage changes them. It now updates its backups before it acknowledges that. This replaces the renamer's own two updates |
-| The same rename between the crash and the reconnection | Nobody updated the orphan | Its guard records the names of each rename that it sees, and ends its handle caching. The restoration tries them too |
+| The same rename between the crash and the reconnection | Nobody updated the orphan | Its guard copies the new names from the record, and ends its handle caching. The restoration tries them too. A first version read them from the rename's operation, and missed one that had begun before the death |
 | Another node marks a file for deletion and cancels that. The handle has no backup from then on | The break had withdrawn it, and only the cancelling node stored backups again | The first fix also stores a missing backup |
 | After the crash, the deletion of another hard link ends the orphan | A guard ended at any link that needed an unlink | It ends only at its own. Without a birth time it still ends at any, because an outdated name could otherwise let a new file with that inode number pass for the old one |
 

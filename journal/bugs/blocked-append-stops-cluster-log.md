@@ -10,6 +10,7 @@ node's crash ended that: its locks were released after 5 s, and the member that 
 
 **Fix.** A heartbeat states that an append of a view, a batch or an address assignment has taken 5 s. If the master's does, another member appends
 a view 2 s later, and so becomes the master. The log has one winner per index, so the blocked append is then void. A read of the log that has taken 5 s is repeated.
+The commands that change a mode fail at their `--timeout`.
 
 **Cost.** On FUSE, the kernel keeps the log's directory locked during the blocked call. That node then reads no view, and is evicted about 11 s later like any member
 without storage. Its clients lose their locks, which they kept while the whole cluster waited.

@@ -33,7 +33,8 @@ def block_append(cluster, storages):
 
 def test_drain_ends_beside_a_blocked_view(cluster, storages):
     with block_append(cluster, storages) as (node_id, drained_id):
-        cluster.run_cli("--node", node_id, "node", "drain", drained_id, timeout=55)
+        cluster.run_cli("--node", node_id, "--timeout", 50, "node", "drain", drained_id,
+                        timeout=55)
 
 
 def test_commit_ends_beside_a_blocked_batch(cluster, storages, connect):
@@ -41,3 +42,10 @@ def test_commit_ends_beside_a_blocked_batch(cluster, storages, connect):
         cluster.run_cli("--node", node_ids[0], "user", "add", "alice", input="password", timeout=55)
         for node_id in node_ids:
             connect(cluster, node_id, user="alice", password="password")
+
+
+def test_drain_times_out_if_no_member_can_append(start_slow_cluster):
+    cluster, storage = start_slow_cluster()
+    with storage.add_rule("link", path="*cluster/log*", block=True):
+        result = cluster.run_cli("--timeout", 5, "node", "drain", 1, check=False, timeout=45)
+    assert result.returncode != 0 and "after --timeout 5, the cluster log lacks" in result.stderr

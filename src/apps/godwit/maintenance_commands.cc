@@ -6,6 +6,7 @@
 #include "apps/godwit/cluster_status.h"
 #include "apps/godwit/commands.h"
 #include "apps/godwit/node_actions.h"
+#include "effects/background_task.h"
 #include "platform/runtime/clock.h"
 
 namespace godwit::cli {
@@ -15,6 +16,8 @@ using Request = proto::NodeModeRequest;
 using NodeStatus = proto::ClusterStatusResponse::Node;
 
 constexpr Duration kPollInterval = 20ms;
+// A shorter --timeout is meant for the moves, which begin only after the change of mode.
+constexpr Duration kMinAppendTimeout = 5s;
 
 struct MaintenanceArguments {
   std::uint32_t node_id = 0;
@@ -41,18 +44,29 @@ std::string DescribePendingWork(const proto::ClusterStatusResponse& status, std:
   return is_complete ? "" : fmt::format("node {} is in the state {:?}", id, state);
 }
 
-CommandTask ChangeMode(Context& context, std::uint32_t id, Request::Mode mode) {
-  std::optional<DisconnectionReporter> reporter;
-  if (mode == Request::DRAINED_BY_FORCE) {
-    const auto status = co_await FetchClusterStatus(context);
-    if (!status) co_return Fail(status.error());
-    const auto node = std::ranges::find(status->nodes(), id, &NodeStatus::id);
-    if (node != status->nodes().end()) reporter.emplace(context, *node);
-  }
+CommandTask RequestMode(Context& context, std::uint32_t id, Request::Mode mode) {
   proto::AdminRequest request;
   request.mutable_node_mode()->set_node_id(id);
   request.mutable_node_mode()->set_mode(mode);
-  if (auto changed = co_await SendChange(context, request); !changed) co_return changed;
+  CommandResult result = FailLocally(fmt::format(
+      "after --timeout {:g}, the cluster log lacks the mode of node {}, which can still "
+      "change; check the storage",
+      ToMilliseconds(context.timeout) / 1000, id));
+  const auto send_request = [&]() -> Task<> { result = co_await SendChange(context, request); };
+  BackgroundTask change(context.session.GetLoop());
+  change.Start(send_request());
+  std::ignore = co_await change.WaitForCompletion(std::max(context.timeout, kMinAppendTimeout));
+  co_return result;
+}
+
+CommandTask ChangeMode(Context& context, std::uint32_t id, Request::Mode mode) {
+  const auto first_status = co_await FetchClusterStatus(context);
+  if (!first_status) co_return Fail(first_status.error());
+  std::optional<DisconnectionReporter> reporter;
+  const auto node = std::ranges::find(first_status->nodes(), id, &NodeStatus::id);
+  if (mode == Request::DRAINED_BY_FORCE && node != first_status->nodes().end())
+    reporter.emplace(context, *node);
+  if (auto changed = co_await RequestMode(context, id, mode); !changed) co_return changed;
 
   const Time deadline = platform::ReadBootClock() + context.timeout;
   while (true) {

@@ -65,6 +65,7 @@ class DirectoryLeases final : names::LeaseListener {
   };
 
   void BreakLeases(const records::RecordKey& directory, records::LeaseTag spared_lease) override;
+  bool HasRegistration() const override { return !registrations_.empty(); }
   void AdvanceVersion(const records::RecordKey& directory, names::LeaseVersion version) override;
 
   void LimitLifetime(const records::RecordKey& directory, Time expiry_time);

@@ -8,6 +8,7 @@ godwit_add_library(directory_records
     lock_server.cc
     name_service.cc
     outbox.cc
+    peer_monitor.cc
     query_server.cc
     report_relay.cc
   DEPENDS absl::flat_hash_map absl::inlined_vector absl::node_hash_set godwit::effects

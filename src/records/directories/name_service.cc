@@ -69,6 +69,10 @@ NameService::NameService(Environment environment, Storage& storage, records::Rec
       buckets_(records.GetBuckets()),
       registrations_(records.GetRegistrations()),
       outbox_(environment, buckets_, lease, std::move(sender)),
+      peer_monitor_(
+          environment, buckets_, outbox_,
+          {[this] { return lease_listener_ != nullptr && lease_listener_->HasRegistration(); },
+           [this] { lease_listener_->BreakAllLeases(); }}),
       master_(environment, storage, records, recovery, outbox_, relay_,
               options.max_cache_byte_count, match_pattern),
       locks_(environment, buckets_, records.GetBounds(), registrations_, outbox_),
@@ -78,6 +82,7 @@ NameService::NameService(Environment environment, Storage& storage, records::Rec
 
 void NameService::HandleMessage(NodeId sender, const wire::NamesMessage& message) {
   relay_.HandleMessage(sender, message);
+  peer_monitor_.HandleMessage(sender, message);
   for (const wire::Request& request : message.requests()) master_.HandleRequest(sender, request);
   for (const wire::Reply& reply : message.replies()) HandleReply(reply);
   for (const wire::Announcement& announcement : message.announcements())
@@ -104,6 +109,7 @@ void NameService::HandleBucketChange(std::span<const NodeId> dead_nodes) {
   // A view that changes no node's presence, as that of a drain, loses no report.
   if (buckets_.GetLastMoveEpoch() == buckets_.GetEpoch()) {
     relay_.DiscardReports();
+    peer_monitor_.HandlePresenceChange();
     if (lease_listener_ != nullptr) lease_listener_->BreakAllLeases();
   }
   Outbox::Report report;
@@ -275,8 +281,10 @@ Task<Result<Grant>> NameService::TryLock(DirectoryId directory, LockRequest requ
 }
 
 Task<LeaseVersion> NameService::RegisterLeases(records::RecordKey directory) {
+  if (peer_monitor_.IsPeerSilent()) co_return LeaseVersion();
   const Answer answer = co_await SendRequest(
       {directory}, "", [](wire::Request& request) { request.set_register_leases(true); });
+  peer_monitor_.StartProbes();
   co_return answer.stamp.epoch >= buckets_.GetLastMoveEpoch() ? answer.lease_version
                                                               : LeaseVersion();
 }

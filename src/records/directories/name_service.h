@@ -9,6 +9,7 @@
 #include "records/directories/directory_master.h"
 #include "records/directories/directory_registrar.h"
 #include "records/directories/lock_client.h"
+#include "records/directories/peer_monitor.h"
 #include "records/leases/lease_types.h"
 
 namespace godwit::names {
@@ -39,6 +40,7 @@ class LeaseListener {
   virtual void AdvanceVersion(const records::RecordKey& directory, LeaseVersion version) = 0;
   // A change of a node's presence has ended every registration.
   virtual void BreakAllLeases() = 0;
+  virtual bool HasRegistration() const = 0;
 };
 
 // While it exists, its entry is not cached, so this node may change that on the storage. It
@@ -198,6 +200,7 @@ class NameService final : recovery::TakeoverListener {
   records::Registrations& registrations_;
   Outbox outbox_;
   ReportRelay relay_{environment_, buckets_, outbox_};
+  PeerMonitor peer_monitor_;
   DirectoryMaster master_;
   std::uint64_t last_request_id_ = 0;
   LockClient locks_;

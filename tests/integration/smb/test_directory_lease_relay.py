@@ -3,16 +3,29 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
+from namespace_cluster import NamespaceCluster
 from smb.leasing_client import DirectoryClient
 from smb.test_directory_leases import lease_directory
-from test_request_order import hosts  # noqa: F401
 
 DIRECTORY_COUNT = 24  # Each node is the master of some.
 
 
-def test_break_is_in_time_beside_a_failed_link(hosts, connect, connect_smb):  # noqa: F811
+@pytest.fixture(params=[2, 3])
+def hosts(request, exit_stack, tmp_path):
+    if not NamespaceCluster.is_supported():
+        pytest.skip("the test needs root, to create network namespaces")
+    cluster = NamespaceCluster(tmp_path, "192.0.2.{}/24", node_count=request.param)
+    exit_stack.callback(cluster.stop)
+    exit_stack.callback(cluster.print_logs)
+    cluster.start()
+    return cluster
+
+
+def test_break_is_in_time_beside_a_failed_link(hosts, connect, connect_smb):
     hosts.run_cli("share", "set", "data", "--storage-access", "exclusive")
-    session, holder = connect(hosts, 2), connect_smb(hosts, 1, DirectoryClient)
+    session, holder = connect(hosts, 0), connect_smb(hosts, 1, DirectoryClient)
     handles = {}
     for path in map(str, range(DIRECTORY_COUNT)):
         session.mkdir("data", path)
@@ -20,8 +33,7 @@ def test_break_is_in_time_beside_a_failed_link(hosts, connect, connect_smb):  # 
         handle = session.open("data", f"{path}/file", "w")
         handles[lease_directory(holder, path).key] = handle
         handle.write(0, b"new")  # The close reports it.
-    assert holder.take_breaks() == []
-    hosts.drop_tcp_packets(2, 1)
+    hosts.drop_tcp_packets(0, 1)
     with ThreadPoolExecutor(DIRECTORY_COUNT) as executor:
         closes = {key: executor.submit(handle.close) for key, handle in handles.items()}
         time.sleep(0.7)

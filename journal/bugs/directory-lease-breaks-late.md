@@ -13,7 +13,11 @@ members ([why](../directory-leases.md#no-change-waits)). In a cluster of two, a 
 
 **Cost.** One more message per batch of reports, only in directories with leases; with two nodes, 20 messages a second per node with leases. A directory with links is not cached under a lease.
 
-**Limit.** If several links fail, so that none of those members reaches the recipient, the break waits for a link, a suspicion or an eviction. The holder
+**A partition of several nodes.** When two of five nodes were cut off together, no member could relay their reports and none suspected them, so a
+listing on the larger side stayed stale until the eviction, for 2.7 s. A node now ends its leases when it has not heard any one member for 1.5 s, instead
+of only without a majority. It then grants none until that member is heard or evicted. `BothSidesOfAPartitionAreIsolatedWithinTwoSeconds` tests it.
+
+**Limit.** If heartbeats pass, but no member's TCP link reaches the recipient, the break waits for the link or an eviction. The holder
 cannot tell that from no change, and a change that waited for it would wait for every silent node.
 
 **Tests.** `test_break_is_in_time_beside_a_failed_link` and `test_lease_does_not_hide_a_write_through_another_name`. The former expected failure of the first name

@@ -105,7 +105,8 @@ void SilenceMonitor::HandleTick() {
 void SilenceMonitor::UpdateIsolation() {
   const bool has_missed_probes =
       probers_.size() >= 2 && GetTime() - contact_time_ > kIsolationDelay;
-  const bool is_isolated = has_missed_probes || !detector_.HasMajorityHeartbeats();
+  // Several nodes that are cut off together raise no suspicion, and still change directories.
+  const bool is_isolated = has_missed_probes || !detector_.GetHealth(node_.self).silent_ids.empty();
   if (std::exchange(is_isolated_, is_isolated) != is_isolated) handle_isolation_(is_isolated);
 }
 

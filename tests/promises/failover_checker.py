@@ -9,9 +9,6 @@ from handle_survival import ENFORCEMENT_PERIOD, explain_failure, explain_timeout
 from office_checker import WRITE_CACHING
 from promise_checker import INFINITY, RELEASE_DEADLINE
 
-# In these, and in a partition of several nodes, no node is cut off from all others. By the known
-# issue directory-lease-breaks-late, a directory's break then waits for a repair or an eviction.
-LINK_FAULT_NAMES = ("partial partition", "one-way partition", "dead record link")
 # Only beside a silent node or a lossy link can a break be up to MAX_STALE_USE_COUNT uses late.
 SILENCE_PATTERN = re.compile("pause|partition|silent|suspicion|packet loss|link|resets")
 MAX_PROMPT_USE_COUNT = 5
@@ -92,19 +89,11 @@ def check_directory_leases(operations, files, faults, report):
             report.counts["directory breaks before the answer"] += bool(change)
             continue
         use_count = sum(time > change.answered for time in listing.use_times)
-        excused_count = sum(
-            fault.start <= time <= min(fault.end, fault.eviction_time)
-            for fault in faults if fault.name in LINK_FAULT_NAMES
-            or fault.name == "partition" and len(fault.lethal_node_ids) > 1
-            for time in listing.use_times if time > change.answered)
         has_silence = any(
             SILENCE_PATTERN.search(fault.name) and fault.start <= listing.use_times[-1] + 1
             and change.sent <= fault.end + 1 for fault in faults)
-        if use_count - excused_count > (
-                MAX_STALE_USE_COUNT if has_silence else MAX_PROMPT_USE_COUNT):
+        if use_count > (MAX_STALE_USE_COUNT if has_silence else MAX_PROMPT_USE_COUNT):
             report.add_violation("directory_lease_not_broken", change, listing.handle, listing)
-        elif use_count > MAX_STALE_USE_COUNT:
-            report.counts["directory breaks over 2 s late beside a failed link"] += 1
         elif break_time:
             delay = "under 0.3 s" if use_count <= 3 else f"{use_count / 10} s"
             report.counts[f"directory breaks {delay} after the answer"] += 1

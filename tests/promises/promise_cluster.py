@@ -135,7 +135,6 @@ class Fault:
     end: float = float("inf")
     stop: float = float("inf")  # The killed process had exited by then.
     suspect_id: int | None = None  # Of a short pause or a logged suspicion.
-    eviction_time: float = float("inf")  # When an eviction was first proposed during it.
     node_count: int = 0  # Of the cluster.
     move_time: float = 0  # When one of its nodes had last received connections.
 
@@ -419,13 +418,10 @@ class Cluster:
                     in self.list_log_events(rf"{pattern} public address 192\.0\.2\.(\d+)")]
 
         connection_moves = list_moves("handed SMB connections over")
-        evictions = self.list_log_events(r"proposing to evict node (\d+)")
         for fault in self.faults:
             fault.move_time = max((time for time, _, node_id in connection_moves
                                    if time < fault.start and node_id in fault.lethal_node_ids),
                                   default=0)
-            fault.eviction_time = min((time for time, _, _ in evictions if time > fault.start),
-                                      default=float("inf"))
         # A suspicion causes a recovery, also outside all faults.
         for start, _, node_id in self.list_log_events(r"suspecting node (\d+)"):
             self.faults.append(Fault("suspicion", start, end=start, suspect_id=int(node_id)))

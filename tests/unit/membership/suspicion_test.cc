@@ -35,6 +35,21 @@ void PauseNode(TestCluster& cluster, int index, Duration duration) {
   cluster.GetDaemon(index).process.Resume();
 }
 
+// An isolated node ends its directory leases.
+TEST(SuspicionTest, BothSidesOfAPartitionAreIsolatedWithinTwoSeconds) {
+  TestCluster cluster(5, FencingMethod::kCommand, /*seed=*/1);
+  cluster.StartAllNodes();
+  const auto count_isolated_nodes = [&] {
+    return std::ranges::count_if(
+        cluster.nodes, [](const TestCluster::Node& node) { return node.daemon->is_isolated; });
+  };
+  cluster.RunFor(2s);
+  EXPECT_EQ(count_isolated_nodes(), 0);
+  cluster.Partition({0, 1, 2}, {3, 4});
+  cluster.RunFor(1900ms);
+  EXPECT_EQ(count_isolated_nodes(), 5);
+}
+
 TEST(SuspicionTest, EveryMemberSuspectsASilentOneWithin300Milliseconds) {
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);

@@ -35,7 +35,8 @@ TestDaemon::TestDaemon(TestCluster& cluster, int index)
       process.GetEventLoop(Loop::kRecord),
       Listener{[this](const View& new_view) { HandleView(new_view); }, handle_lease,
                [this](bool is_overloaded) { is_any_member_overloaded = is_overloaded; },
-               [this](std::vector<Member> members) { suspects = std::move(members); }});
+               [this](std::vector<Member> members) { suspects = std::move(members); },
+               [this](bool has_lost_contact) { is_isolated = has_lost_contact; }});
   membership->Start();
 }
 

@@ -46,6 +46,7 @@ class TestDaemon final : public Host {
   ThreadActivity record_thread;
   bool is_any_member_overloaded = false;
   std::vector<Member> suspects;
+  bool is_isolated = false;
   std::string exit_reason;
 
  private:

@@ -38,6 +38,7 @@ Each of these would have failed CI now and then.
 | A lossy node's session had to be released 15 s after the fault's start, although it had answered later (J61) | The 15 s count from its last answer |
 | A handle whose lease had just been broken had to survive three simultaneous crashes | A break is a change, as the known issue says |
 | An open file had to have a name when an answer from before its node's death arrived after it | Not once that node is dead |
+| A handle that is only cached had to keep its lease or be closed, also at a conflict during its reconnection | It can then lose its read and handle caching, as [documented](../docs/internals/leases.md#durable-handles) |
 | A node that reopens its intent log also opens the cluster directory, and that error excused nothing | It does while the log is closed |
 
 ## The seven seeds of 0.4.0

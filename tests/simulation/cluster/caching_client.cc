@@ -215,8 +215,10 @@ Task<bool> CachingClient::Reconnect() {
           daemon_->GetId());
     }
     const bool has_moved = FindHandle(*daemon_) != previous_handle_.lock();
-    const bool can_lose_caching =
-        IsAwaited() || is_only_writer_ || has_moved || !is_lock_request_answered_;
+    // A conflict closes no handle whose reconnection has begun.
+    const bool can_lose_caching = IsAwaited() || is_only_writer_ || has_moved ||
+                                  !is_lock_request_answered_ ||
+                                  model_.HasOtherRequestSince(cache_, reconnection_time_);
     is_drained_ = false;
     // Write caching stays, and its break is sent again. Other caching can have ended.
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;

@@ -685,7 +685,7 @@ class Client(OfficeRoles):
         lives."""
         handle = await self.open_until_granted(f"held_lock/{self.node_id}")
         lock = await self.lock_ranges(handle, [(0, SLOT_SIZE, True)], WAIT_FOREVER)
-        await self.open_until_granted(f"held_open/{self.node_id}", share=0)
+        exclusive_handle = await self.open_until_granted(f"held_open/{self.node_id}", share=0)
         await self.open_until_granted(
             f"directories/held{self.node_id}", suffixes=[".a/child/file", ".b/child/file"]
         )
@@ -694,6 +694,8 @@ class Client(OfficeRoles):
             await asyncio.sleep(0.2)
         if lock and self.is_running():
             await self.start_unlock(lock)
+        if self.is_running():  # A stop also waits for a share mode.
+            await self.close_file(exclusive_handle)
         while self.is_running() and self.must_unlock():  # The stop must end this session itself.
             await asyncio.sleep(0.2)
 

@@ -12,8 +12,8 @@ stricter rule can fail.
 |---|---|---|---|---|
 | D73, stale data | After a seed's first storage error, no stale read, cached read, part or deleted file was reported | No excuse. A part's read may return the synced data if a failed sync reverts the file during that read | Defect `ignored-sync-error` | Nothing |
 | D73, reconnections | The same, and only `OBJECT_NAME_NOT_FOUND` counted as a loss | Only a failed write or sync of the handle's file or directory since its open; after a crash, also an older one of the file. Any status but the retryable one is a loss, unless a call failed during that reconnection | The bug on the right, in 8 of 2,500 seeds | [A storage error refused a reconnection](bugs/storage-error-refuses-reconnection.md) |
-| D74, simulator | Any stop or suspicion since the open, simultaneous failures, or 10 s | A handle that has not changed for 3 s survives three failed, stopped or suspected nodes. It is required for 14 s, and against conflicts for 12 s from its node's silence. Idle clients make such handles frequent | Without further backups, 1 of 1,300 seeds failed, which is too rare for a test | A break during a move removed all backups (see below) |
-| D74, real processes | Two deaths, any stop or suspicion, any second fault, or 14 s, in three different ways | `handle_survival.py`: over three nodes, a failure during the reconnection, or the known issue of a change in the last seconds. 60 s after a crash, for a persistent handle, and for one that is only cached | `test_excuses.py` | Nothing |
+| D74, simulator | Any stop or suspicion since the open, simultaneous failures, or 10 s | A handle that has not changed for 3 s survives three failed, stopped or suspected nodes. It is required for 14 s, and against conflicts for 12 s from its node's silence. Idle clients make such handles frequent | Without further backups, 1 of 1,300 seeds failed, which is too rare for a test | [A break during a disconnected handle's move](bugs/handle-lacks-backup-for-a-moment.md) removed all its backups |
+| D74, real processes | Two deaths, any stop or suspicion, any second fault, or 14 s, in three different ways | `handle_survival.py`: over three nodes, a failure during the reconnection, or the known issue of a change in the last seconds beside a second failed or silent node. 60 s after a crash, for a persistent handle, and for one that is only cached | `test_excuses.py` | Nothing |
 | D75 | A failure of any node excused the loss of a session at a public address, or of a native one that might be moving | `session_hosts.py` follows the address and the logged moves. Only a node that can have had the session counts, and a lost channel excuses nothing. A source now logs a move whose destination has died | `test_excuses.py`, and each run's mutation | Nothing |
 | D76 | A cached listing could be 2 s late without a fault, and without a limit during a link's failure | 0.5 s, and 2 s beside a silent node or a failed link | Mutation `delay_break` | [A partition of several nodes](bugs/directory-lease-breaks-late.md), 2.7 s late |
 | D77 | No script ran the modes for moves, failovers, channels, attributes or CephFS, and only 60 s was late | Each has a scenario, and `scripts/test` runs the first three. Moves run on a default share. An answer is due 15 s after its request or the latest failure | Mutation `late_answer` | See D76 |

@@ -1,5 +1,7 @@
 """The limits within which docs/smb-caching.md lets a durable handle end. All loads share them."""
 
+import re
+
 DEFAULT_TIMEOUT = 60.0
 GRACE_PERIOD = 14.0
 BREAK_TIMEOUT = 35.0
@@ -10,7 +12,8 @@ RESEND_DELAY = 0.6  # TCP repeats a lost segment twice.
 # 3 s. The rest of this time is for its lock, a colleague's first break, and the messages.
 MAX_FAILED_NODE_COUNT = 3
 REPLICATION_DELAY = 5
-HARMLESS_FAULT_NAMES = ("drain", "enable", "rebalance", "packet loss")  # No node is absent.
+# No node with a backup fails or is silent in these.
+HARMLESS_FAULT_PATTERN = re.compile("drain|enable|rebalance|join|packet loss|.*SIGTERM restarts?")
 KNOWN_ISSUE = "known issue durable-handle-lost-in-crash"
 
 
@@ -47,7 +50,7 @@ def explain_failure(attempts, faults, concurrent_faults, backup_time, change_tim
 
     absences = failures + [
         fault for fault in concurrent_faults
-        if not fault.lethal_node_ids and fault.name not in HARMLESS_FAULT_NAMES
+        if not fault.lethal_node_ids and not HARMLESS_FAULT_PATTERN.fullmatch(fault.name)
         and fault.suspect_id not in failed_ids]
     if len(absences) == len(failures) and len(failed_ids) == 1:
         return None

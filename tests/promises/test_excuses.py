@@ -34,7 +34,7 @@ STOP = make_fault("SIGTERM restart", 99, smb_node_ids=(1,))
     ([SECOND_KILL], 90, None),
     ([SECOND_KILL, make_fault("kill", 101, 2)], 90, None),
     ([SUSPICION], 90, None),
-    ([STOP], 90, None),
+    ([STOP], 98, None),
     ([SECOND_KILL], 98, KNOWN_ISSUE),
     ([SUSPICION], 98, KNOWN_ISSUE),
     ([make_fault("kill", 100, 1, 2, 3)], 90, "failure of all or over 3 nodes"),

@@ -77,6 +77,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [Moving SMB connections](connection-moves.md)
 - [Ending a session that moves](ends-across-moves.md)
 - [What a stop may disconnect](maintenance-without-disconnections.md)
+- [Sweeps of moves and reconnections](sweeps-of-moves.md)
 - [Balancing clients under one name](balancing.md)
 - [A paused client is not a vanished one](paused-clients.md)
 - [Slow requests and memory limits](request-limits.md)

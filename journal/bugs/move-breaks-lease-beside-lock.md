@@ -2,7 +2,8 @@
 
 **Found by** `test_moved_clients_get_the_same_answers`, in 7 of 150 scenarios.
 
-**Symptom.** A move breaks a lease with read caching to none, so its handle is no longer durable. No data is at risk.
+**Symptom.** A move breaks a lease with read caching to none, so its handle is no longer durable. No data is at risk. The lease also breaks if the handle with the lock moves or
+reconnects to the lease's node.
 
 **Cause.** The master reports a moving lease as contended if the record has anything whose break may still be on its way to the source. That
 included the lease's own handle, if it had only the right to delete and shared nothing. It includes every other handle's lock or waiter,

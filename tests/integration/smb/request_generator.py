@@ -156,7 +156,7 @@ def describe_response(root, kind, status, body):
     if kind == "close":
         write_time, size, attributes = struct.unpack_from("<24xQ16xQI", body)
         return dict(has_set_time=write_time == SET_TIME, size=size, attributes=attributes)
-    if kind == "query":
+    if kind == "query":  # Without the position; see journal/bugs/reconnection-resets-position.md.
         write_time, *fields, name_size = struct.unpack_from("<24xQ8xI12xQI?11xII8xI4xI", body)
         names = "attributes size link_count is_delete_pending ea_size access mode".split()
         return dict(zip(names, fields), has_set_time=write_time == SET_TIME,

@@ -1,7 +1,8 @@
 """Clients that move or reconnect after each request get the answers of undisturbed ones.
 
-Each scenario sends the same random requests to two groups of clients, in two directories. All
-scenarios share those clients, so that one disturbance follows a request of each.
+FIRST_SEED and SCENARIO_COUNT in the environment select other scenarios. Each sends the same random
+requests to two groups of clients, in two directories. All scenarios share those clients, so that
+one disturbance follows a request of each.
 """
 
 import collections
@@ -175,7 +176,7 @@ class Scenario:
             request = Request(directory.handles[handle_step].client_index, kind,
                               generate_value(random, kind, step), step=handle_step)
         # See journal/bugs/move-breaks-lease-beside-lock.md.
-        self.has_equal_leases &= request.kind != "lock" or self._is_reconnected
+        self.has_equal_leases &= request.kind != "lock"
         return self._restrict_request(request) if self._is_reconnected else request
 
     def _restrict_request(self, request):
@@ -270,6 +271,23 @@ def test_moved_clients_get_the_same_answers(cluster, create_group, recycle_days)
     assert any(each.list_files()[1] for each in groups[0].directories) == (recycle_days > 0)
 
 
+def reconnect_handles(client, client_index, directories):
+    requests = {}
+    for directory in directories:
+        for step, handle in directory.handles.items():
+            if handle.client_index == client_index:
+                guid = get_guid(directory.root, step)
+                body = encode_open(directory.root, Open(handle.path), guid,
+                                   DH2C=handle.file_id + guid + struct.pack("<I", PERSISTENT))
+                requests[client.send_request(Command.CREATE, body)] = directory, step
+    while not requests.keys() <= client.responses.keys():
+        assert client.receive_messages() == []
+    for message_id, (directory, step) in requests.items():
+        status, body = client.responses.pop(message_id)
+        assert status == Status.SUCCESS, f"{directory.root=} {step=}"
+        directory.handles[step] = directory.handles[step]._replace(file_id=body[64:80])
+
+
 def test_reconnected_clients_get_the_same_answers(cluster, create_group, connect_smb):
     cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
     groups = [create_group("moved", [1, 1, 2]), create_group("plain", [0, 0, 2])]
@@ -283,15 +301,6 @@ def test_reconnected_clients_get_the_same_answers(cluster, create_group, connect
             client = groups[0].clients[index] = connect_smb(
                 cluster, node_ids.randrange(3), PipeliningClient,
                 previous_session_id=previous.session_id)
-            for directory in groups[0].directories:
-                for step, handle in directory.handles.items():
-                    if handle.client_index != index:
-                        continue
-                    context = (handle.file_id + get_guid(directory.root, step)
-                               + struct.pack("<I", PERSISTENT))
-                    response = client.execute_request(Command.CREATE, encode_open(
-                        directory.root, Open(handle.path), None, DH2C=context))
-                    assert response.status == Status.SUCCESS, (directory.root, step)
-                    directory.handles[step] = handle._replace(file_id=response.body[64:80])
+            reconnect_handles(client, index, groups[0].directories)
 
     compare_groups(groups, reconnect_clients, is_reconnected=True)

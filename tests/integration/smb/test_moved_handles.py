@@ -18,6 +18,7 @@ from smb.test_persistent_handles import PERSISTENT, REPLAY, PersistentClient
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_NET_ADMIN")
 
 RESTART_SCAN, SINGLE_ENTRY = 0x1, 0x2
+POSITION_CLASS = 14
 
 
 @pytest.fixture
@@ -225,3 +226,14 @@ def test_move_keeps_a_lease_beside_a_lock_beyond_the_end(fresh_cluster, moving, 
     moving.move()
     with expect_failure():
         assert client.take_breaks() == []
+
+
+@pytest.mark.parametrize("node_id", [1, pytest.param(2, marks=known_issue)])
+def test_reconnected_handle_keeps_its_position(fresh_cluster, connect_leasing, node_id):
+    previous = connect_leasing(fresh_cluster, 1)
+    handle = previous.open_durable("file")
+    assert previous.write_data(handle.file_id, 0, b"data") == Status.SUCCESS
+    client = connect_leasing(fresh_cluster, node_id, previous_session_id=previous.session_id)
+    position = client.query_info(client.reconnect_handle("file", handle).file_id, POSITION_CLASS)
+    with expect_failure():
+        assert position == struct.pack("<Q", 4)

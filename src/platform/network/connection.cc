@@ -300,6 +300,13 @@ class TcpConnection final : public Connection, private EventLoop::Watcher {
       }
       const std::size_t frame_size = kFrameHeaderSize + payload_size;
       if (bytes.size() < frame_size) {
+        // The handler may pause for long, so the buffer must not retain the earlier frames.
+        if (frame_size > kMinLargeFrameSize && input_.GetCapacity() > kChunkSize &&
+            input_.ReserveBytes(0).size() < frame_size - bytes.size()) {
+          ByteQueue remainder;
+          remainder.AppendBytes(bytes);
+          input_ = std::move(remainder);
+        }
         if (frame_size > kMinLargeFrameSize &&
             !CallHandler([&] { handler_.HandleInputGrowth(frame_size); })) {
           return false;

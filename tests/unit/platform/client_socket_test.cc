@@ -145,15 +145,20 @@ TEST_P(ClientSocketTest, LimitsAndCountsReadAheadDuringAPause) {
 TEST_P(ClientSocketTest, ReceivesALargeFrameOnlyAfterItsAdmission) {
   const auto [client, server] = Connect();
   server.defers_frames = true;
-  client.connection->SendFrame(std::string(kMebibyte, 'x'));
-  ASSERT_TRUE(RunUntil(loop, [&] { return server.reserved_size != nullptr; }));
-  Synchronize(client, server);
-  EXPECT_GE(*server.reserved_size, kMebibyte);
-  EXPECT_LT(server.socket->GetBufferedByteCount(), kMebibyte);
-  EXPECT_EQ(server.decoded_count, 0);
-  server.admit_frame();
-  ASSERT_TRUE(RunUntil(loop, [&] { return server.frames.size() == 1; }));
-  EXPECT_EQ(server.reserved_size.use_count(), 1);
+  constexpr std::size_t kFrameCount = 4;
+  for (std::size_t index = 0; index < kFrameCount; ++index)
+    client.connection->SendFrame(std::string(kMebibyte, 'x'));
+  for (std::size_t index = 0; index < kFrameCount; ++index) {
+    ASSERT_TRUE(RunUntil(loop, [&] { return server.reserved_size != nullptr; }));
+    Synchronize(client, server);
+    const auto reservation = std::exchange(server.reserved_size, nullptr);
+    EXPECT_GE(*reservation, kMebibyte);
+    EXPECT_LT(server.socket->GetBufferedByteCount(), kMebibyte);
+    EXPECT_EQ(server.decoded_count, index);
+    server.admit_frame();
+    ASSERT_TRUE(RunUntil(loop, [&] { return server.frames.size() > index; }));
+    EXPECT_EQ(reservation.use_count(), 1);
+  }
 }
 
 TEST_P(ClientSocketTest, NewLimitAppliesToAFrameThatWasPipelinedAfterTheLogon) {

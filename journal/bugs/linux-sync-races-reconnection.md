@@ -9,7 +9,7 @@
 **Fix.** A `FLUSH` or `LOCK` of Linux with an earlier session's file ID waits while its client reconnects handles, and then uses the reconnected or replaced one. Linux 6.12 also
 repeats a request whose answer it has lost, without a sequence number. So such a lock succeeds if the handle has it already, and such an unlock if the handle lacks it.
 
-**Cost.** If the handle does not return, the error comes up to 5 s after the last reconnection.
+**Cost.** If the handle does not return, the error comes up to 5 s after the last reconnection, and within 30 s.
 
 **Limit.** The client itself fails a lock with `EAGAIN`, `ECONNABORTED` or `EINVAL` at a disconnection, as in 5 calls during 100 resets.
 

@@ -35,7 +35,9 @@ Task<FileId> WaitForReconnection(const Exchange& exchange, FileId file_id) {
   const SmbSession& session = *exchange.chain.session;
   const ReconnectionState& state = *session.reconnection_state;
   Scheduler& clock = exchange.connection.GetServer().environment.serving_clock;
-  while (session.IsEstablished() && exchange.connection.IsOpen()) {
+  // Each use of a descriptor that has failed is a further reconnection.
+  const Time deadline = clock.GetTime() + ReconnectionState::kReplayPeriod;
+  while (session.IsEstablished() && exchange.connection.IsOpen() && clock.GetTime() < deadline) {
     sessions::HandleId handle_id = GetHandleId(file_id);
     if (const auto entry = state.replaced_handles.find(handle_id);
         entry != state.replaced_handles.end()) {

@@ -17,23 +17,23 @@ void RevertData(Inode& inode) {
 // A journaling file system commits the removal that frees an inode number before it commits the
 // number's next file. Syncs each directory below `root` that still has a durable entry of such a
 // removed file, and returns true if there was one.
-bool SyncRemovalsOfReusedNumbers(Inode& root) {
-  std::vector<Inode*> durable_inodes{&root};
-  std::set<Inode*> visited_inodes{&root};
+bool SyncRemovalsOfReusedNumbers(const std::shared_ptr<Inode>& root) {
+  std::vector durable_inodes{root};  // A sync can remove the last other reference to one.
+  std::set<Inode*> visited_inodes{root.get()};
   std::map<std::uint64_t, std::uint64_t> max_generations;  // By inode number.
   for (std::size_t index = 0; index < durable_inodes.size(); ++index) {
     const Inode& inode = *durable_inodes[index];
     std::uint64_t& max_generation = max_generations[inode.metadata.inode];
     max_generation = std::max(max_generation, inode.generation);
     for (const auto& [name, child] : inode.synced_entries) {
-      if (visited_inodes.insert(child.get()).second) durable_inodes.push_back(child.get());
+      if (visited_inodes.insert(child.get()).second) durable_inodes.push_back(child);
     }
   }
   const auto is_superseded = [&](const auto& entry) {
     return entry.second->generation < max_generations[entry.second->metadata.inode];
   };
   bool has_synced = false;
-  for (Inode* directory : durable_inodes) {
+  for (const std::shared_ptr<Inode>& directory : durable_inodes) {
     if (std::ranges::none_of(directory->synced_entries, is_superseded)) continue;
     directory->synced_entries = directory->entries;
     has_synced = true;
@@ -95,7 +95,7 @@ void Volume::LoseUnsyncedState() {
     inode->metadata.link_count = 0;
   }
   late_writes_.clear();
-  while (SyncRemovalsOfReusedNumbers(*root_)) continue;
+  while (SyncRemovalsOfReusedNumbers(root_)) continue;
   inodes_.clear();
   RestoreSyncedState(root_);
 }

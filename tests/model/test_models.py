@@ -36,6 +36,13 @@ MUTATIONS = {
         "OUTDATED_MASTER_ANSWERED",
         "OUTDATED_COPY_ACCEPTED", "RELEASE_BEFORE_ACTIVATION", "REPORTER_NOT_RECORDED",
         "COPY_SURVIVES_ABSENCE", "COPY_NOT_REPORTED", "COPY_NOT_PROMOTED"],
+    "repeated_restoration": [
+        "GUARD_NOT_RETAINED", "RETAINED_GUARD_NOT_ENFORCED", "RETAINED_GUARD_ALWAYS_ENFORCED",
+        "ANY_ENTRY_REPEATS", "MARKER_PRECEDES_REPETITION", "SERVED_BEFORE_REPORT"],
+    "backup_relocation": [
+        "COPY_FOLLOWS_ANNOUNCEMENT", "SUBSTITUTE_REMOVED_BEFORE_COMMIT", "CHANGE_OMITS_SUBSTITUTE",
+        "CHANGE_REMOVES_SUBSTITUTE", "MISSING_ANNOUNCEMENT_IGNORED",
+        "INACTIVE_MASTER_IGNORES_REPORTS", "UNRELATED_VIEW_IS_ABSENCE"],
     "backup_bypass": [
         "PEERS_NOT_INFORMED", "ABSENCE_IGNORED", "NO_CONFIRMATION", "SOLE_SURVIVOR_RESTORES",
         "CHANGE_FOLLOWS_RETURN"],
@@ -156,6 +163,8 @@ def run_verifier(directory, model, definitions):
     ("live_lease", []),
     ("restoration", []),
     ("guard_copies", []),
+    ("repeated_restoration", []),
+    ("backup_relocation", []),
     ("backup_bypass", []),
     ("guard_validation", []),
     ("moved_deletion", []),

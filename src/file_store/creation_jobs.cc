@@ -9,6 +9,8 @@
 namespace godwit::files {
 namespace {
 
+constexpr char kCreateIdKey[] = "user.godwit.create_id";
+
 // The creation of `name` failed with `error`, but may have taken effect (see entry_jobs.h). The
 // name was absent under its lock, so an empty entry that looks like the requested one is its
 // result.
@@ -201,7 +203,29 @@ SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, co
   const auto metadata = GetReturnedMetadata(file_system, location);
   if (!metadata) return Fail(std::errc::io_error);  // Any other error denies that the entry exists.
   location.metadata = *metadata;
+  // Without it, as on storage that has no extended attributes, only a replay after a crash fails.
+  if (!options.create_id.empty()) {
+    std::ignore = ExtendedAttributes::AssumeKeys(file_system, *opened, *metadata, {})
+                      .WriteValue(kCreateIdKey, options.create_id);
+  }
   return StoreInitialAttributes(file_system, options.client_attributes, location);
+}
+
+SystemResult<bool> MatchCreateId(FileSystem& file_system, const Location& location,
+                                 std::string_view create_id, bool can_adopt) {
+  const auto opened =
+      file_system.OpenFile(*location.parent.descriptor, location.GetName(), OpenMode::kPath);
+  if (!opened) return Fail(opened.error());
+  const ScopedDescriptor entry(file_system, *opened);
+  const auto attributes = ExtendedAttributes::List(file_system, *entry);
+  if (!attributes) return Fail(attributes.error());
+  const FileMetadata& metadata = attributes->GetMetadata();
+  if (!IsSameFile(metadata, *location.metadata)) return false;
+  const auto stored_id = attributes->ReadValue(kCreateIdKey);
+  if (!stored_id) return Fail(stored_id.error());
+  if (*stored_id) return **stored_id == create_id;
+  return can_adopt && HasCreationMarker(metadata) && metadata.size == 0 &&
+         attributes->WriteValue(kCreateIdKey, create_id);
 }
 
 PreparedFile PrepareNewFile(FileSystem& file_system, const std::optional<AttributeUpdate>& update,

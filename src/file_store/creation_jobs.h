@@ -15,6 +15,11 @@ namespace godwit::files {
 SystemResult<> CreateEntry(FileSystem& file_system, DescriptorCloser& closer, const Tree& tree,
                            const OpenOptions& options, Location& location);
 
+// Returns true if the existing entry is the result of the create `create_id`. With `can_adopt`, an
+// empty file that has its creation marker and no ID gets that one.
+SystemResult<bool> MatchCreateId(FileSystem& file_system, const Location& location,
+                                 std::string_view create_id, bool can_adopt);
+
 // What PrepareNewFile has written.
 struct PreparedFile {
   SystemResult<StoredAttributes> attributes = Fail(std::errc::operation_not_supported);

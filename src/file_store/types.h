@@ -134,6 +134,10 @@ struct OpenOptions {
   const records::LeaseRequest* lease = nullptr;
   records::LeaseTag parent_lease{};
   records::BreakWait* break_wait = nullptr;
+  // With kCreate: the new entry stores it, so that a replay can recognize that after this node's
+  // crash. The caller keeps it alive.
+  std::string_view create_id;
+  bool is_replay = false;  // It opens an entry with its `create_id`, and reports that as created.
   // Opens this named stream of the file; see ParseStreamPath.
   std::string_view stream_name;
   std::optional<VersionTime> version_time;  // Opens the file in that snapshot instead.

@@ -107,6 +107,11 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteOpen(TreeId tree_id, std::string_
                            (*tree)->options.is_continuously_available;
   // Its client does not repeat a write that a node has acknowledged before its crash.
   options.is_write_through |= may_persist;
+  // The handle gets its backup only after the creation.
+  if (may_persist && options.disposition == files::Disposition::kCreate) {
+    options.create_id = request.create_id;
+    options.is_replay = request.is_replay;
+  }
   if (can_be_replayed) {
     if (table.FindCreate(request.create_id)) {
       co_return Fail(request.is_replay ? Status::kRetry : Status::kDuplicateObjectId);

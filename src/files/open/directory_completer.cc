@@ -2,6 +2,7 @@
 
 #include "effects/interruption.h"
 #include "file_store/access_rules.h"
+#include "file_store/creation_jobs.h"
 #include "files/open/open_attempt.h"
 #include "files/open/open_rules.h"
 #include "namespace/resolution/entry_claims.h"
@@ -83,6 +84,34 @@ bool IsIncompleteFileOfRoot(const Location& location) {
   const FileMetadata& file = location.metadata.value();
   return HasCreationMarker(file) && file.mode == (kIncompleteMode | kCreationMarker) &&
          file.size == 0 && file.uid == 0 && !location.permissions.value().is_stored;
+}
+
+Task<Result<bool>> DirectoryCompleter::ClaimCreation(OpenAttempt& attempt) {
+  const Location& location = attempt.location;
+  const FileMetadata& file = *location.metadata;
+  if (location.is_root || !CanAddEntry(attempt.tree, location.parent, IsDirectory(file)))
+    co_return false;
+  // A live creator would hold the name's lock.
+  const FilePermissions& parent = location.parent.permissions.value();
+  const bool can_adopt = attempt.name_lock.IsHeld() && HasCreationMarker(file) &&
+                         (!parent.enforces_posix || file.uid == 0 ||
+                          file.uid == GetNewOwner(attempt.tree, parent).uid);
+  Result<records::ScopedLock> attribute_lock;  // Only one of two replays adopts the file.
+  if (can_adopt) {
+    attribute_lock =
+        co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(location.GetFileKey())));
+  }
+  if (!attribute_lock) co_return Fail(attribute_lock.error());
+  if (const Status status = co_await attempt.OpenParent(); status != Status::kSuccess)
+    co_return Fail(status);
+  const SystemResult<bool> is_match = co_await storage_.Run(
+      MakeFileJobKey(attempt.tree.options.file_system_id, file.inode),
+      [&](FileSystem& file_system) {
+        return MatchCreateId(file_system, location, attempt.options.create_id, can_adopt);
+      });
+  attempt.permit.AllowRevocation();
+  if (is_match == Fail(std::errc::io_error)) co_return Fail(Status::kUnexpectedIoError);
+  co_return is_match.value_or(false);
 }
 
 Task<Status> DirectoryCompleter::CompleteInterruptedEntry(OpenAttempt& attempt) {

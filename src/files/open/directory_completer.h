@@ -25,6 +25,10 @@ class DirectoryCompleter {
   // location. Requires: the entry is incomplete, and the attempt has its lock.
   Task<Status> CompleteInterruptedEntry(OpenAttempt& attempt);
 
+  // For the replay of an exclusive creation whose entry exists. Returns true if that is its own, or
+  // if the user's creation of that file has died before anybody was told of it.
+  Task<Result<bool>> ClaimCreation(OpenAttempt& attempt);
+
  private:
   Storage& storage_;
   records::LockService& locks_;

@@ -180,6 +180,11 @@ Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std:
     if (recovery_status != Status::kSuccess) co_return Fail(recovery_status);
   }
   if (!attempt.location.metadata) co_return co_await creator_.CreateFile(attempt);
+  Result<bool> is_own_creation = false;
+  if (attempt.options.is_replay && !attempt.options.create_id.empty())
+    is_own_creation = co_await directory_completer_.ClaimCreation(attempt);
+  if (!is_own_creation) co_return Fail(is_own_creation.error());
+  if (*is_own_creation) attempt.options.disposition = Disposition::kOpenIf;
   if (attempt.name_lock.IsHeld() &&
       (IsIncompleteDirectory(attempt.location) || IsIncompleteFileOfRoot(attempt.location))) {
     const Status completion_status =
@@ -187,7 +192,9 @@ Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std:
     if (completion_status != Status::kSuccess) co_return Fail(completion_status);
   }
   const OpenTracker::Open open(retries_.opens, attempt.location.GetFileKey());
-  co_return co_await existing_files_.OpenExistingFile(attempt, access_limit);
+  auto result = co_await existing_files_.OpenExistingFile(attempt, access_limit);
+  if (result && *is_own_creation) result->action = CreateAction::kCreated;
+  co_return result;
 }
 
 Task<Result<OpenResult>> FileOpener::Open(const Tree& tree, std::string_view path,

@@ -100,7 +100,9 @@ bool DurableHandle::IsAwaited(Time now) const {
     const locking::ShareMode mode = claim->open.mode;
     const bool is_only_writer = HasAny(mode.access, locking::Access::kWrite) &&
                                 !HasAny(mode.share, locking::Access::kWrite);
-    return (may_cache_locks || is_only_writer) &&
+    // Its client's reconnection of another handle has restored it, and is about to name this one.
+    const bool is_just_restored = has_restored_lease && has_moved;
+    return (may_cache_locks || is_only_writer || is_just_restored) &&
            (!disconnection_time ||
             now < *disconnection_time + std::min(kShortGracePeriod, GetGracePeriod()));
   }

@@ -8,7 +8,6 @@ import pytest
 from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from smb.channel_client import ChannelClient
-from smb.drain_helpers import run_set_up
 from smb.raw_client import Command, Status, encode_close, encode_text, encode_write
 from smb.test_connection_moves import (DELETE_PENDING_CLASS, LINK_CLASS, NAMES_CLASS, RENAME_CLASS,
                                        MovingAddress)
@@ -200,22 +199,43 @@ def test_unanswered_persistent_creation_is_replayed(start_slow_cluster, connect_
     client.open_persistent("plans/file", guid=guid, disposition=2, flags=REPLAY)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handle had no backup yet")
-def test_persistent_creation_is_replayed_after_a_crash(start_slow_cluster, connect_smb):
-    with run_set_up():
-        cluster, storage = start_slow_cluster(3)
-        cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
-        cluster.run_cli("mkdir", "data/plans")
-        old_client, guid = connect_smb(cluster, 0, PersistentClient), os.urandom(16)
-        with storage.add_rule("create", path="data/plans/file", block=True,
-                              after_effect=True) as rule:
-            old_client.send_open("plans/file", oplock_level=0, disposition=2,
-                                 DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, guid))
-            rule.wait_until_blocked()
-            cluster.kill_node(0)
-        client = connect_smb(cluster, 1, PersistentClient,
-                             previous_session_id=old_client.session_id)
-    client.open_persistent("plans/file", guid=guid, disposition=2, flags=REPLAY)
+@pytest.mark.parametrize("operation", ["create", "setattr"])
+def test_persistent_creation_is_replayed_after_a_crash(start_slow_cluster, connect_smb, operation):
+    cluster, storage = start_slow_cluster(3)
+    cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    cluster.run_cli("mkdir", "data/plans")
+    old_client, guid = connect_smb(cluster, 0, PersistentClient), os.urandom(16)
+    with storage.add_rule(operation, path="data/plans/file", block=True, after_effect=True) as rule:
+        old_client.send_open("plans/file", oplock_level=0, disposition=2,
+                             DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, guid))
+        rule.wait_until_blocked()
+        cluster.kill_node(0)
+    client = connect_smb(cluster, 1, PersistentClient, previous_session_id=old_client.session_id)
+    handle, is_persistent = client.open_persistent(
+        "plans/file", guid=guid, disposition=2, flags=REPLAY)
+    assert is_persistent and client.close_file(handle.file_id) == Status.SUCCESS
+    # The replay of another create does not get the file.
+    client.send_open("plans/file", oplock_level=0, disposition=2, flags=REPLAY,
+                     DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, os.urandom(16)))
+    assert client.receive_final_response().status == Status.OBJECT_NAME_COLLISION
+
+
+@known_issue
+def test_durable_creation_is_replayed_after_a_crash(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(3)
+    cluster.run_cli("mkdir", "data/plans")
+    old_client, guid = connect_smb(cluster, 0, PersistentClient), os.urandom(16)
+    options = {"key": guid, "disposition": 2, "DH2Q": struct.pack("<II8x16s", 0, 0, guid)}
+    with storage.add_rule("create", path="data/plans/file", block=True, after_effect=True) as rule:
+        old_client.send_open("plans/file", **options)
+        rule.wait_until_blocked()
+        cluster.kill_node(0)
+    client = connect_smb(cluster, 1, PersistentClient, previous_session_id=old_client.session_id)
+    client.send_open("plans/file", flags=REPLAY, **options)
+    status = client.receive_final_response().status
+    with expect_failure():
+        assert status == Status.SUCCESS
+
 
 
 @known_issue

@@ -821,6 +821,60 @@ TEST_F(RestorationTest, StopBesideASilentNodeKeepsThatNodesHandles) {
   for (const Document& document : documents) EXPECT_EQ(Reconnect(document), Status::kSuccess);
 }
 
+TEST_F(RestorationTest, WriteBetweenTheReconnectionsOfOneLeaseEndsNoHandle) {
+  StartCluster();
+  for (int count = 0; count < 2; ++count)
+    documents.push_back(OpenDocument(0, {false, Caching::kRead | Caching::kHandle}));
+  cluster->simulation.RunFor(100ms);
+  CrashOwnersNode();
+  ASSERT_EQ(Reconnect(documents[0]), Status::kSuccess);
+  const sessions::SessionPointer writer = cluster->Connect(0);
+  ASSERT_EQ(RunTask(writer->GetOperations().CallOnHandle(OpenPlainHandle(*writer, "0"),
+                                                         &files::FileService::SetSize, 1)),
+            Status::kSuccess);
+  ASSERT_TRUE(
+      owner->GetClientCaches().AcknowledgeBreak(*documents[0].request.lease_key, Caching::kNone));
+  cluster->simulation.RunFor(100ms);
+  EXPECT_EQ(Reconnect(documents[1]), Status::kSuccess);
+}
+
+// An expected failure; see journal/bugs/restoration-loses-guard.md.
+TEST_F(RestorationTest, HandlesAreRestoredWhileTheirMasterIsSuspected) {
+  StartCluster();
+  for (int index = 0; index < 200; ++index)
+    documents.push_back(OpenDocument(index, {.is_persistent = true}));
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  cluster->simulation.RunFor(100ms);
+  std::deque<Future<Result<sessions::OpenedFile>>> files;
+  for (const Document& document : documents) {
+    files.emplace_back(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    cluster->simulation.RunFor(100us);
+  }
+  cluster->daemons[2]->GetNode().HandleSuspicion({cluster->daemons[3]->GetProcess().GetMember()});
+  cluster->daemons[2]->GetNode().HandleSuspicion({});
+  cluster->simulation.RunFor(2s);
+  const auto lost_count =
+      std::ranges::count_if(files, [](auto& file) { return !file.GetResult(); });
+  RecordProperty("lost_count", static_cast<int>(lost_count));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+// An expected failure; see journal/bugs/restoration-loses-guard.md.
+TEST_F(RestorationTest, PersistentHandleSurvivesARenameOfItsDirectory) {
+  StartCluster();
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  ASSERT_EQ(RunTask(colleague->GetOperations().CreateDirectory(kCrashedTreeId, "plans")),
+            Status::kSuccess);
+  const Document document = OpenFile("plans/file", 0, {.is_persistent = true}, kDocumentAccess);
+  CrashOwnersNode();
+  const Future rename(colleague->GetOperations().AddName(kCrashedTreeId, "plans", {"renamed"}));
+  cluster->simulation.RunFor(1s);
+  const Status status = Reconnect(document);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kSuccess), "status");
+}
+
 TEST_F(RestorationTest, OrphanOutlastsAStorageOutage) {
   StartCluster();
   const Document document = OpenDocument(0, {.is_persistent = true});

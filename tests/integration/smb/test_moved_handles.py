@@ -237,7 +237,6 @@ def test_durable_creation_is_replayed_after_a_crash(start_slow_cluster, connect_
         assert status == Status.SUCCESS
 
 
-
 @known_issue
 def test_move_keeps_a_lease_beside_a_lock_beyond_the_end(fresh_cluster, moving, connect_leasing):
     holder, client = connect_leasing(fresh_cluster, 2), connect_leasing(fresh_cluster, 1)

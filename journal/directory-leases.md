@@ -57,7 +57,7 @@ needs other nodes' votes, which still hear both ends.
 
 | Option for an unacknowledged report | Verdict |
 |---|---|
-| The holder ends its leases when a heartbeat is late | Heartbeats use another transport, and the failed link can be between two other nodes |
+| The holder ends its leases when a heartbeat is late | Heartbeats use another connection, and the failed link can be between two other nodes |
 | The sender tells all nodes, through a third, to grant no directory lease until it is delivered | It needs a state with an end, and costs all leases for one report |
 | **The sender repeats the report through other members** | Chosen. A repetition is harmless, so it needs no state at the recipient |
 

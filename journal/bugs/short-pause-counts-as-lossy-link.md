@@ -12,5 +12,6 @@ two heartbeats at once, and only the first stated the pause, so their reordering
 **Cost.** None.
 
 **Limit.** In 2 of 5,760 further runs, only one link of the lossy node had been late at all. Nothing then distinguishes its ends, and the healthy one was evicted.
+With real processes on a heavily loaded host, a lossy master still evicted a healthy node in 1 of over 100 rounds. That round kept no logs, and 96 further ones with logs did not repeat it.
 
 **Test.** `EvictionSweepTest`: each failed link and each lossy node among three to five members, beside a join or a pause of each member at five times.

@@ -72,10 +72,11 @@ class NamespaceCluster(LocalCluster):
     def set_link_state(self, node_id, state):
         run_ip(f"-n {self._namespace} link set port{node_id} {state}")
 
-    def drop_tcp_packets(self, sender_id, recipient_id):
-        """Heartbeats use UDP, and continue."""
+    def drop_tcp_packets(self, sender_id, recipient_id, keeps_heartbeats=False):
         address = self._subnet.format(10 + recipient_id).partition("/")[0]
-        run_ip(f"-n {self._namespace}-{sender_id} rule add to {address} ipproto tcp blackhole")
+        for ports in ["sport 4450", "dport 4450"] if keeps_heartbeats else [""]:  # `peer_address`.
+            run_ip(f"-n {self._namespace}-{sender_id} rule add to {address} ipproto tcp {ports} "
+                   "blackhole")
 
     def isolate_node(self, node_id):
         """Drops all packets between this node and its peers. Its clients and storage remain."""

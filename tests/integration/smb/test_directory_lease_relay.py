@@ -1,7 +1,7 @@
 """The breaks of directory leases beside a failed link between two nodes."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 
 import pytest
 
@@ -33,10 +33,11 @@ def test_break_is_in_time_beside_a_failed_link(hosts, connect, connect_smb):
         handle = session.open("data", f"{path}/file", "w")
         handles[lease_directory(holder, path).key] = handle
         handle.write(0, b"new")  # The close reports it.
-    hosts.drop_tcp_packets(0, 1)
+    hosts.drop_tcp_packets(0, 1, keeps_heartbeats=True)
     with ThreadPoolExecutor(DIRECTORY_COUNT) as executor:
         closes = {key: executor.submit(handle.close) for key, handle in handles.items()}
+        wait(closes.values(), return_when=FIRST_COMPLETED)
         time.sleep(0.7)
         changed_keys = {key for key, close in closes.items() if close.done()}
-        time.sleep(1.5)  # An eviction would break all leases after 3 s.
+        time.sleep(3)  # An eviction would break all leases after 6 s.
         assert changed_keys <= {notification.key for notification in holder.take_breaks()}

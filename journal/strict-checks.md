@@ -16,7 +16,7 @@ stricter rule can fail.
 | D74, real processes | Two deaths, any stop or suspicion, any second fault, or 14 s, in three different ways | `handle_survival.py`: over three nodes, a failure during the reconnection, or the known issue of a change in the last seconds beside a second failed or silent node. 60 s after a crash, for a persistent handle, and for one that is only cached | `test_excuses.py` | Nothing |
 | D75 | A failure of any node excused the loss of a session at a public address, or of a native one that might be moving | `session_hosts.py` follows the address and the logged moves. Only a node that can have had the session counts, and a lost channel excuses nothing. A source now logs a move whose destination has died | `test_excuses.py`, and each run's mutation | Nothing |
 | D76 | A cached listing could be 2 s late without a fault, and without a limit during a link's failure | 0.5 s, and 2 s beside a silent node or a failed link | Mutation `delay_break` | [A partition of several nodes](bugs/directory-lease-breaks-late.md), 2.7 s late |
-| D77 | No script ran the modes for moves, failovers, channels, attributes or CephFS, and only 60 s was late | Each has a scenario, and `scripts/test` runs the first three. Moves run on a default share. An answer is due 15 s after its request or the latest failure | Mutation `late_answer` | See D76 |
+| D77 | No script ran the modes for moves, failovers, channels, attributes or CephFS, and only 60 s was late | Each has a scenario, and `scripts/test` runs the first three, and 500 more seeds about moves. Moves run on a default share. An answer is due 15 s after its request or the latest failure | Mutation `late_answer` | See D76 |
 | D78 | `rolling-restart-smb` forced each stop, and let SMB sessions end | No session may end, each exit is clean, and the logs must show the connections' moves. `rolling-upgrade` has that SMB load too | The checker's `session_lost_without_fault` | A false alarm (see below) |
 | D79 | A move could withdraw any request after 0.1 s. `exhaust_reserve` accepted any failed drain | A blocking lock request only in a stop. `exhaust_reserve` accepts only a drain that still waits | `WithdrawalRuleTest` | Nothing |
 | D80 | Overtaking before an interim answer was a note. The simulator allowed 100 ms | It is a violation if both requests waited for another paused or killed node. The simulator allows 50 ms | `test_excuses.py`, `OrdersRequestsThatWaitForARecoveryToWithin50Ms` | Nothing |
@@ -39,6 +39,7 @@ Each of these would have failed CI now and then.
 | A handle whose lease had just been broken had to survive three simultaneous crashes | A break is a change, as the known issue says |
 | An open file had to have a name when an answer from before its node's death arrived after it | Not once that node is dead |
 | A handle that is only cached had to keep its lease or be closed, also at a conflict during its reconnection | It can then lose its read and handle caching, as [documented](../docs/internals/leases.md#durable-handles) |
+| A reset after the death of a move's destination counted as a disconnection without a failure | The loss counts from that death |
 | A node that reopens its intent log also opens the cluster directory, and that error excused nothing | It does while the log is closed |
 
 ## The seven seeds of 0.4.0

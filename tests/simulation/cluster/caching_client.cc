@@ -121,6 +121,18 @@ void CachingClient::HandleImport(Daemon& daemon) {
     model_.CheckRestoredCache(cache_, export_time_);
 }
 
+// The source of a move resets its clients when it learns that the destination has died with them.
+void CachingClient::HandleReset() {
+  const bool had_handle = cache_.daemon != nullptr;
+  NodeClient::HandleReset();
+  if (!had_handle) return;
+  for (Daemon& daemon : cluster_.GetDaemons()) {
+    const Duration death_time = daemon.GetHistory().death_time;
+    if (death_time < loss_time_ && simulation_.GetTime() - kMaxMessageDelay < death_time)
+      change_time_ = loss_time_ = death_time;
+  }
+}
+
 void CachingClient::LoseConnection() {
   NodeClient::LoseConnection();
   Daemon* const host = std::exchange(cache_.daemon, nullptr);

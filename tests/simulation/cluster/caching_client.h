@@ -23,6 +23,7 @@ class CachingClient final : NodeClient {
   void HandleDetached() override;
   void HandleExport() override;
   void HandleImport(Daemon& daemon) override;
+  void HandleReset() override;
   void LoseConnection() override;
   records::ScopedLock TrackRequest() override { return model_.TrackRequest(cache_); }
 

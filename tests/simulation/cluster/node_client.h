@@ -19,6 +19,7 @@ class NodeClient : public sessions::ClientLink, public MovableSocket {
   void HandleDetached() override { LoseConnection(); }
   void HandleExport() override { export_time_ = simulation_.GetTime(); }
   void HandleImport(Daemon& daemon) override;
+  void HandleReset() override;
   virtual void LoseConnection();
   // The result exists for as long as a request runs on the node.
   virtual records::ScopedLock TrackRequest() { return {}; }
@@ -43,7 +44,6 @@ class NodeClient : public sessions::ClientLink, public MovableSocket {
   void SendResponse(std::string_view /*head*/, std::string_view /*tail*/) override {}
   bool HasRequest() const override { return has_request_; }
   void HandleResumption() override { change_.NotifyAll(); }
-  void HandleReset() override;
   Task<> WaitForMove();
   sessions::Attachment CreateAttachment() {
     return {.link = this, .server_address = address + ":445", .is_transferable = false};

@@ -227,10 +227,12 @@ Task<bool> CachingClient::Reconnect() {
           daemon_->GetId());
     }
     const bool has_moved = FindHandle(*daemon_) != previous_handle_.lock();
-    // A conflict closes no handle whose reconnection has begun.
+    // The restoration of another client's lock breaks read caching, and closes no handle.
+    const auto is_dead = [](Daemon& daemon) { return daemon.GetHistory().death_time != kNever; };
+    const bool may_follow_restoration = std::ranges::any_of(cluster_.GetDaemons(), is_dead) &&
+                                        model_.HasOtherRequestSince(cache_, loss_time_);
     const bool can_lose_caching = IsAwaited() || is_only_writer_ || has_moved ||
-                                  !is_lock_request_answered_ ||
-                                  model_.HasOtherRequestSince(cache_, reconnection_time_);
+                                  !is_lock_request_answered_ || may_follow_restoration;
     is_drained_ = false;
     // Write caching stays, and its break is sent again. Other caching can have ended.
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;

@@ -183,7 +183,7 @@ class Desktop:
 
 
 class DesktopLoad:
-    """`desktop_count` desktops at the loaded node's addresses, and a twenty-fifth at the peer's."""
+    """`desktop_count` desktops at the loaded node's address, and a twenty-fifth at the peer's."""
 
     def __init__(self, cluster, desktop_count, handle_count, user_count, edit_interval):
         self.cluster, self.edit_interval = cluster, edit_interval
@@ -192,9 +192,8 @@ class DesktopLoad:
         node_ids = ([cluster.loaded_node.id] * desktop_count
                     + [cluster.peer.id] * -(-desktop_count // 25))
         self.desktops = [
-            Desktop(self, index, node_id, get_public_host(
-                node_id + len(cluster.nodes) * (index % cluster.addresses_per_node)),
-                handle_count // desktop_count) for index, node_id in enumerate(node_ids)]
+            Desktop(self, index, node_id, get_public_host(node_id), handle_count // desktop_count)
+            for index, node_id in enumerate(node_ids)]
         self._random = random.Random(0)
         self._contenders, self._tasks, self._waiters = {}, [], {}
         self.reset_results()

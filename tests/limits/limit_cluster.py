@@ -151,11 +151,10 @@ class CephFuseStorage:
 class LimitCluster(Cluster):
     """Commands run through `observer`, which no event affects."""
 
-    def __init__(self, directory, storage, node_count, addresses_per_node, settings):
+    def __init__(self, directory, storage, node_count, settings):
         self.storage = storage
         super().__init__(directory, node_count, storage.fencing,
-                         ["io_thread_count=2", *storage.settings, *settings],
-                         addresses_per_node=addresses_per_node)
+                         ["io_thread_count=2", *storage.settings, *settings])
         self.peer, self.loaded_node, self.observer = self.nodes[:3]
         self.address_home_count = node_count
 
@@ -215,12 +214,12 @@ class LimitCluster(Cluster):
         node.supervisor.start()
 
     def wait_until_settled(self, timeout=180):
-        """Returns when every node is active and has its own public addresses."""
+        """Returns when every node is active and has one public address."""
         deadline = time.monotonic() + timeout
         self.wait_until_active(timeout)
         while True:
             nodes = self.run_json("status")["nodes"]
-            if sum(len(node["public_addresses"]) == self.addresses_per_node
+            if sum(len(node["public_addresses"]) == 1
                    and node["state"] == "active" for node in nodes) == self.address_home_count:
                 return
             if time.monotonic() > deadline:
@@ -234,7 +233,7 @@ class LimitCluster(Cluster):
 
 
 @contextlib.contextmanager
-def start_limit_cluster(storage_name, node_count, addresses_per_node, is_single_host, settings):
+def start_limit_cluster(storage_name, node_count, is_single_host, settings):
     """`storage_name` is `cephfs`, or the milliseconds per call on FUSE. Requires root."""
     enter_private_namespaces()
     with contextlib.ExitStack() as stack:
@@ -246,8 +245,7 @@ def start_limit_cluster(storage_name, node_count, addresses_per_node, is_single_
         else:
             storage_class = SingleHostStorage if is_single_host else FuseStorage
             storage = storage_class(directory, stack, float(storage_name) / 1000)
-        cluster = LimitCluster(directory / "cluster", storage, node_count, addresses_per_node,
-                               settings)
+        cluster = LimitCluster(directory / "cluster", storage, node_count, settings)
         with storage.suspend_delay():
             stack.enter_context(cluster)
             cluster.wait_until_settled()

@@ -116,7 +116,6 @@ def parse_options():
                         help="mean seconds between two edits of one desktop")
     parser.add_argument("--set", action="append", default=[], help="a setting of every node")
     parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument("--addresses-per-node", type=int, default=1)
     parser.add_argument("--single-host", action="store_true", help="one mount, `process` fencing")
     parser.add_argument("--outage", type=float, default=60, help="seconds of a storage outage")
     parser.add_argument("--sample", type=int, help="runs only so many events, in random order")
@@ -131,8 +130,8 @@ def main():
     if options.sample:
         names = random.Random(options.seed).sample(names, options.sample)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with start_limit_cluster(options.storage, options.nodes, options.addresses_per_node,
-                             options.single_host, options.set) as cluster:
+    with start_limit_cluster(options.storage, options.nodes, options.single_host,
+                             options.set) as cluster:
         try:
             return 0 if asyncio.run(run_events(cluster, names, options)) else 1
         finally:

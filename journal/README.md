@@ -19,6 +19,7 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [A member that is slow, but not silent](degraded-nodes.md)
 - [The control loop waited for a starved record thread](priority-inversion.md)
 - [Load and the node's lease](load-and-the-node-lease.md)
+- [Faults and commands at a node's limits](limits-under-faults.md)
 - [The serving clock](serving-clock.md)
 - [Moving public addresses](public-addresses.md)
 

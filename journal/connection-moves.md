@@ -142,3 +142,33 @@ With 24 nodes on the saturated host, each move takes about 2 s, half of it in th
 
 The kernel's client saves, reads, lists and holds a lock through 20 consecutive moves with either backend, without a
 reconnection. All eleven suites of smbtorture keep their results while their address moves continuously.
+
+## Rolling restarts of 0.5.0
+
+On a quiet host with 32 cores, with four addresses per node; [performance](../docs/performance.md#rolling-restarts) has the waits. The
+steps are each move's mean and maximum in ms. The first and third row are of 2ce7bc4c, and the others of 2c216266.
+
+| Nodes, storage, requests/s | `--duration` | Restarts, s | Quiesce | Copy | Commit | Adopt | Export | Restore | Result |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 24, tmpfs, 150,000 | 180 | 229 | 179/846 | 44/253 | 132/597 | 320/1,481 | 30/147 | 50/224 | None |
+| 24, tmpfs, 150,000 | 290 | 322 | 258/1,019 | 55/200 | 173/530 | 458/1,408 | 40/120 | 74/321 | None |
+| 6, 20 ms, 1,500 | 160 | 150 | 103/384 | 121/398 | 76/128 | 6/14 | 6/14 | 5/10 | Passed |
+| 6, 5 ms, 5,000 | 65 | 49 | 41/303 | 37/104 | 47/288 | 17/142 | 8/41 | 5/9 | Passed |
+| 24, tmpfs, 75,000 | 200 | 183 | 142/404 | 39/113 | 98/179 | 210/405 | 28/74 | 34/88 | Passed |
+| 24, tmpfs, 37,500 | 130 | 103 | 21/104 | 28/102 | 49/113 | 79/140 | 17/32 | 15/31 | Passed |
+| 6, tmpfs, 37,500 | 30 | 14 | 20/110 | 9/16 | 27/51 | 36/58 | 9/13 | 8/13 | Passed twice |
+
+```sh
+sudo python3 scripts/benchmark.py --namespaces 4 "rolling-restart --warmup 5 --duration 200 --rate 75000"
+sudo python3 scripts/benchmark.py --namespaces 4 --storage slow --storage-delay-ms 5 "rolling-restart --warmup 10 \
+  --duration 65 --clients 3000 --handles 12000 --files 50000 --hot-clients 80 --rate 5000"
+```
+
+At the full rate, the run uses 24 to 28 cores. A restart takes 2.4 s once the load has ended, so only about half of the 24 fell within the 290 s. All
+of them completed, and no log had a lost connection, but the history of such a run is not checked. A result needs about 700 s, or separate hosts.
+
+On slow storage a failback first waits for the restarted node's probe of the share, about 350 calls in a row: 7 s at 20 ms. Clients are served meanwhile.
+
+Single requests wait 5 to 9 s, although no step of a move takes 0.5 s in those runs, and p999 is below 1 s at 5 ms and on tmpfs. That is still not traced. A
+guess was a lost segment at a restored socket, but the wait at 5 ms was 7.0 s before [its repetition](bugs/move-pauses-sessions.md) and 7.2 s
+with it. Three nodes with 1,200 clients did not show it.

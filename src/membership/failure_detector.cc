@@ -139,7 +139,10 @@ void FailureDetector::AddReport(proto::Heartbeat& heartbeat) const {
   for (const NodeId id : health.late_ids) heartbeat.add_late_node_ids(ToInteger(id));
   for (const NodeId id : health.lossy_ids) heartbeat.add_lossy_node_ids(ToInteger(id));
   for (const NodeId id : health.silent_ids) heartbeat.add_silent_node_ids(ToInteger(id));
-  for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
+  // After its own pause, this node can send a heartbeat before it reads those that are queued.
+  if (!node_.running_clock.HasResumedRecently()) {
+    for (const NodeId id : health.evictable_ids) heartbeat.add_evictable_node_ids(ToInteger(id));
+  }
   std::set<std::uint32_t> reported_ids;
   for (const auto& [member, peer] : peers_) {
     if (peer.has_missed_heartbeats) heartbeat.add_missed_node_ids(ToInteger(member.id));

@@ -237,6 +237,24 @@ TEST(LinkFaultTest, OverlappingPausesOfTwoNodesDoNotEvictTheThird) {
   EXPECT_EQ(eviction_count, 0);
 }
 
+TEST(LinkFaultTest, OfTwoNodesTheOneWithTheShorterPauseIsNotEvicted) {
+  for (const int first : {0, 1}) {
+    for (Duration start = 2800ms; start < 3300ms; start += 20ms) {
+      TestCluster cluster(2, FencingMethod::kCommand, start / 1ms);
+      cluster.has_kill_timer = false;
+      cluster.StartAllNodes();
+      simulation::Process& second = cluster.GetDaemon(1 - first).process;
+      cluster.GetDaemon(first).process.Pause();
+      cluster.Schedule(start, [&] { second.Pause(); });
+      cluster.Schedule(start + 1200ms, [&] { second.Resume(); });
+      cluster.RunFor(3300ms);
+      cluster.GetDaemon(first).process.Resume();
+      cluster.RunFor(6s);
+      EXPECT_TRUE(cluster.latest_view.HasMember(second.GetMember())) << "start_ms=" << start / 1ms;
+    }
+  }
+}
+
 TEST(LinkFaultTest, RandomPausesEvictOnlyNodesThatPauseForLong) {
   for (std::uint64_t seed = 1; seed <= 600; ++seed) {
     const int node_count = 3 + static_cast<int>(seed % 3);

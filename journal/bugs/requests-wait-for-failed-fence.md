@@ -11,6 +11,9 @@ answer.
 so that a failover within P3's 15 s gives it an exact answer. The open stops waiting for a node whose lease has ended, unless a member has a backup of one of that node's handles with this instance ID:
 only a backup can continue such a handle.
 
+**A bug of the first fix.** It also withdrew the nodes' own name locks. A deletion took that for a reuse of its inode number, and ended without its unlink (simulator seed 67092).
+Only a client's lock is withdrawn now, and only a refusal shows a reuse. `FailedFenceEndsAClientsNonblockingLockButNoNameLock` tests it.
+
 **Cost.** The open still waits 3.5 s for any silent node,
 because only that node knows the instance IDs of its handles without a backup.
 

@@ -23,7 +23,8 @@ constexpr Duration kOrphanRetryInterval = 1s;
 // Several of these can overlap, and must not refuse each other.
 Task<> CheckReuse(records::LockService& locks, records::RecordKey key,
                   std::shared_ptr<bool> is_reused) {
-  if (!co_await locks.TryLockName(key, locking::RangeMode::kShared)) *is_reused = true;
+  const auto lock = co_await locks.TryLockName(key, locking::RangeMode::kShared);
+  if (!lock && lock.error() == Status::kLockNotGranted) *is_reused = true;
 }
 
 // Describes the file of `target` to the functions that need no claim.

@@ -324,7 +324,9 @@ void RangeRequests::WithdrawNonblockingLocks() {
   fence_timer_.Start(kFenceScanInterval, [this] { WithdrawNonblockingLocks(); });
   for (const EntryId id : GetSortedIds()) {
     Request* const request = FindRequest(id);
-    if (request == nullptr || request->wait != nullptr || request->ranges.IsReservation()) continue;
+    // A reservation or a name lock has no session, and its caller needs an exact answer.
+    if (request == nullptr || request->wait != nullptr || request->ranges.session == SessionId{})
+      continue;
     if (std::exchange(request->awaits_failed_fence, true)) InterruptRequest(*request);
   }
 }

@@ -86,6 +86,24 @@ TEST_F(WithheldGrantTest, LockThatWasHandedOffRemainsUntilItsNodeIsDead) {
   EXPECT_EQ(last.GetStatus(), Status::kSuccess);
 }
 
+TEST_F(WithheldGrantTest, FailedFenceEndsAClientsNonblockingLockButNoNameLock) {
+  const Handle handle = Open(1);
+  for (const int node : {kLocationMaster, kFirstNode}) EvictNode(node);
+  EndLeases();
+  Future lock(handle.service.Lock(handle.claim, {&kLock, 1}));
+  records::RecordKey name_key = key;
+  for (name_key.name_hash = 1; GetRecords(1).GetBuckets().GetMoveEpoch(name_key) !=
+                               GetRecords(1).GetBuckets().GetLastMoveEpoch();)
+    ++name_key.name_hash;
+  Future name_lock(handle.service.TryLockName(name_key, locking::RangeMode::kShared));
+  simulation.RunFor(10s);
+  EXPECT_FALSE(lock.IsReady());
+  simulation.RunFor(5s);
+  ASSERT_TRUE(lock.IsReady());
+  EXPECT_EQ(lock.GetResult(), Fail(Status::kRetry));
+  EXPECT_FALSE(name_lock.IsReady());
+}
+
 TEST_F(WithheldGrantTest, OpenOfARenamedFileWaitsOnlyForTheLeaseOfASilentOpener) {
   const Handle renamer = Open(kFirstNode);
   Open(1);

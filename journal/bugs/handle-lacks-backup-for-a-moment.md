@@ -1,6 +1,6 @@
-# Five steps left a durable handle without its backups
+# Six steps left a durable handle without its backups
 
-**Found by** an independent tester (a model) of recorded histories, and the last row by the simulator (seed 1000000000358 of that commit).
+**Found by** an independent tester (a model) of recorded histories, and the last two rows by the simulator (seeds 1000000000358 and 1000000002569 of those commits).
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -9,6 +9,7 @@
 | Two crashes within 3 s after a planned move lose idle handles | The move counted as a change, which delays the further backups | They follow at once | `IdleHandlesSurviveThreeCrashesSoonAfterTheMove` |
 | A node stops while another hangs, and takes the only backups of that one's new handles along | A stop waited only for the orphans of moves | It waits until each node with backups there has answered, or has died and the guards have copies | `StopBesideASilentNodeKeepsThatNodesHandles` |
 | A break during the move of a disconnected handle, and one crash, lose it | A move suspends the backups, so the break could only withdraw them | Before the yield, the break cancels the move and replaces them | `BreakDuringTheMoveOfADisconnectedHandleKeepsItsBackup` |
+| The same during the move of its connection | The same | The break appends the end of the caching to the backups. Unlike a replacement, that creates none where the destination's death has already made an orphan | `HandlesSurviveABreakAndACrashDuringTheMove` |
 
 For the first row, refusing write caching to every lease with a backup was simpler, but failed smbtorture's `replay-dhv2-lease1`.
 

@@ -521,8 +521,10 @@ void OrphanGuards::InsertGuard(const RecordKey& key, Entry entry) {
 }
 
 void OrphanGuards::EndGuard(const RecordKey& key, Entry& entry, std::optional<HandleEnd> cause) {
-  // Otherwise it has only awaited the repetition of its restoration.
-  if (cause && entry.restored_open_id == locking::EntryId{})
+  // A restored handle's guard only awaits a repetition. That of a move, which has no `backup`,
+  // conflicts with the entries of a source that has kept the handle.
+  if (cause && entry.restored_open_id == locking::EntryId{} &&
+      (cause != HandleEnd::kConflict || !entry.backup.empty()))
     CountHandleEnd(environment_.counters, *cause);
   EndEnforcement(key, entry);
   // The record of a bucket that has just moved is examined before it is discarded.

@@ -208,11 +208,15 @@ Task<> BackupSender::SynchronizeLocks(DurableHandlePointer handle, LockChange ch
   return AppendLockChange(std::move(handle), change);
 }
 
+void BackupSender::AppendToCopies(const DurableHandle& handle, const HandleSet& suffix) {
+  for (const NodeId node : handle.backup_nodes)
+    suffix.SerializeToString(AddChange(node, handle.id).mutable_suffix());
+}
+
 Task<> BackupSender::AppendLockChange(DurableHandlePointer handle, LockChange change) {
   HandleSet suffix;
   change.Encode(*suffix.add_lock_changes());
-  for (const NodeId node : handle->backup_nodes)
-    suffix.SerializeToString(AddChange(node, handle->id).mutable_suffix());
+  AppendToCopies(*handle, suffix);
   handle->appended_change_count += std::max<std::size_t>(change.elements.size(), 1);
   environment_.counters.Increment("durable.appended_lock_changes");
   co_await ConfirmCopies(handle);
@@ -228,8 +232,17 @@ Task<> BackupSender::ConfirmCopies(DurableHandlePointer handle) {
 Task<> BackupSender::WithdrawCaching(DurableHandlePointer handle) {
   ++handle->caching_withdrawal_count;
   while (handle->is_opening) co_await SleepFor(environment_.scheduler, kAnswerPollInterval);
-  if (handle->claim == nullptr || !handle->durability.is_persistent() ||
-      !handle->HasCaching(Caching::kWrite) || !handle->IsRestorable()) {
+  if (handle->claim != nullptr && handle->is_moving && handle->is_backup_suspended &&
+      handle->can_append_to_backups && !handle->HasCaching(Caching::kWrite) &&
+      handle->IsRestorable()) {
+    // A new copy could follow the death of the move's other node, which has made this one an
+    // orphan.
+    HandleSet suffix;
+    suffix.set_has_lost_caching(true);
+    AppendToCopies(*handle, suffix);
+    co_await ConfirmChanges(*handle);
+  } else if (handle->claim == nullptr || !handle->durability.is_persistent() ||
+             !handle->HasCaching(Caching::kWrite) || !handle->IsRestorable()) {
     co_await Synchronize(handle);
   }
   --handle->caching_withdrawal_count;

@@ -92,6 +92,7 @@ class BackupSender {
   // Completes when none of `handles` has an outdated anchor whose removal is not sent.
   Task<> RemoveAnchors(std::vector<DurableHandlePointer> handles);
   Task<> ConfirmChanges(DurableHandle& handle);
+  void AppendToCopies(const DurableHandle& handle, const HandleSet& suffix);
   Task<> AppendLockChange(DurableHandlePointer handle, LockChange change);
   // Completes when the copies that have just been sent are confirmed, or later ones are.
   Task<> ConfirmCopies(DurableHandlePointer handle);

@@ -297,6 +297,9 @@ void BackupStore::ExpireOrphans() {
 HandleSet BackupStore::Backup::Decode() const {
   HandleSet backup = ParseBackup(encoding);
   ApplyLockChanges(backup);
+  if (backup.has_lost_caching() && backup.lease().caching() != 0)
+    records::EncodeLease(records::RemoveCaching(DecodeLease(backup.lease())),
+                         *backup.mutable_lease());
   if (create_id.empty()) backup.mutable_handles(0)->mutable_durability()->clear_replay_action();
   return backup;
 }

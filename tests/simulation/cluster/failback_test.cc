@@ -219,6 +219,24 @@ class FailbackRun {
     WaitUntil([&] { return simulation_.GetTime() >= end_time; });
   }
 
+  // A colleague on a node outside the move opens a file of which each desktop has a persistent
+  // handle with read caching.
+  void OpenSharedFile() {
+    const NodeId node = source_ == kThirdNode ? kFourthNode : kThirdNode;
+    sessions::SessionManager& manager = FindDaemon(node).GetNode().GetSessionManager();
+    const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
+    colleague_ = manager.CreateSession(user.value(), {}).value();
+    EXPECT_EQ(simulation_.RunTask(colleague_->GetTrees().Connect(kDesktopTreeId, kShareName)),
+              Status::kSuccess);
+    const auto file = simulation_.RunTask(colleague_->GetOpener().Open(
+        kDesktopTreeId, "shared-3", {.access = AccessMask::kWriteData}));
+    colleague_handle_id_ = file.value().handle_id;
+  }
+  void BreakReadCaching() {
+    change_.emplace(colleague_->GetOperations().CallOnHandle(colleague_handle_id_,
+                                                             &files::FileService::SetSize, 1));
+  }
+
   // A rank is 0 for the destination of the failback, 1 for its source, and more for other nodes.
   void KillAndVerify(std::initializer_list<int> ranks) {
     std::vector<NodeId> nodes = cluster_.GetNodeIds();
@@ -266,6 +284,9 @@ class FailbackRun {
   Cluster cluster_;
   std::deque<Desktop> desktops_;
   NodeId source_{};
+  SessionPointer colleague_;
+  sessions::HandleId colleague_handle_id_{};
+  std::optional<Future<Status>> change_;
 };
 
 // GODWIT_SWEEP_FACTOR=20 runs twenty times as many trials.
@@ -298,6 +319,15 @@ TEST_P(FailbackTest, HandlesSurviveACrashAtAnyStepOfTheJoin) {
 
 TEST_P(FailbackTest, HandlesSurviveACrashAtAnyStepOfTheMove) {
   SweepKillTimes([](FailbackRun& run) { run.WaitForCounter("handover.connections_frozen"); }, 50ms);
+}
+
+TEST_P(FailbackTest, HandlesSurviveABreakAndACrashDuringTheMove) {
+  const auto break_in_move = [](FailbackRun& run) {
+    run.OpenSharedFile();
+    run.WaitForCounter("handover.committed");
+    run.BreakReadCaching();
+  };
+  SweepKillTimes(break_in_move, 24ms);
 }
 
 TEST_P(FailbackTest, IdleHandlesSurviveThreeCrashesSoonAfterTheMove) {

@@ -15,6 +15,7 @@ death, the first client reconnected its deny-write handle, and repeated the clos
 
 **Open.** If the closing node has the record itself, or a delegation, the close does not pass the backup's node. A failed link to that node, a lost
 answer and a crash then still restore the handle. Awaiting the removal would add up to three round trips to the close of a private file,
-for a handle that its client has already given up.
+for a handle that its client has already given up. Delaying only the next conflicting grant would have to cover opens, locks and writes, on
+the closing node and, where that is the master, for others too. Neither was built.
 
 **Expected failure.** `UnansweredCloseTest.HandleIsNotRestoredAfterAConflictBesideAFailedLink`.

@@ -64,8 +64,8 @@ The three levels ignored that a frame's input is allocated before its request ca
 | The record loop admits each frame above 128 KiB, and its rest waits in the kernel | Chosen. It uses the users' accounts, and turns most refusals into delays |
 
 Frames leave a quarter of the budget free, so that opens and reads are not refused beside uploads. Memory can stay full, as beside a blocked file, and a waiting frame
-blocks its connection's echoes and unlocks. So one frame per 10 ms is admitted anyway, and its request runs or is refused. A user has one such frame at a time, or its
-incomplete frames would take the whole budget. While the whole node lacks memory, that begins only after 5 s without progress. Without this delay, the 3 s from the start of an outage to the
+blocks its connection's echoes and unlocks. So one frame per 10 ms is admitted anyway, and its request runs or is refused. A user's incomplete frames of that kind are limited, or they
+would take the whole budget. The limit is a sixteenth of it, because with a single frame [one stalled client blocked the user's others](bugs/stalled-frame-blocks-uploads.md). While the whole node lacks memory, that begins only after 5 s without progress. Without this delay, the 3 s from the start of an outage to the
 end of the lease admitted 300 frames, and 194 of 800 writes were refused at a budget of 256 MiB.
 
 ## The largest requests

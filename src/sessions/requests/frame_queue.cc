@@ -50,9 +50,15 @@ bool FrameQueue::TryAdmit(Reservation& reservation) {
   return true;
 }
 
-bool FrameQueue::HasOverdraft(const Reservation& reservation) const {
-  return std::ranges::any_of(overdrafts_, [&](const Hook& overdraft) {
-    return static_cast<const Reservation&>(overdraft).charge.HasSameUser(reservation.charge);
+bool FrameQueue::ExceedsOverdraftLimit(const Reservation& reservation) const {
+  const std::size_t limit_bytes =
+      reservation.charge.GetBudget().GetCapacity(Resource::kMemoryBytes) / 16;
+  std::size_t byte_count = reservation.byte_count;
+  return std::ranges::any_of(overdrafts_, [&](const Hook& hook) {
+    const auto& overdraft = static_cast<const Reservation&>(hook);
+    if (!overdraft.charge.HasSameUser(reservation.charge)) return false;
+    byte_count += overdraft.byte_count;
+    return byte_count > limit_bytes;
   });
 }
 
@@ -62,7 +68,7 @@ void FrameQueue::CheckWaiters() {
   for (auto entry = waiters_.begin(); entry != waiters_.end();) {
     auto& reservation = static_cast<Reservation&>(*entry++);
     if (TryAdmit(reservation) || (is_blocked_ && now < progress_deadline_)) continue;
-    if (now < next_overdraft_time_ || HasOverdraft(reservation)) continue;
+    if (now < next_overdraft_time_ || ExceedsOverdraftLimit(reservation)) continue;
     next_overdraft_time_ = now + kCheckInterval;
     reservation.Admit();
     overdrafts_.push_back(reservation);

@@ -16,9 +16,10 @@ class ResourceCharge;
 // raise their user's MemoryPressure, except for overdrafts. See journal/request-limits.md.
 //
 // Memory can stay full for ever, and a waiting frame blocks its connection. So the oldest one gets
-// an overdraft at each kCheckInterval of the serving clock, unless its user has one. Its request
-// then runs or is refused, as any other. While the node lacks memory, overdrafts begin only when no
-// frame has been admitted for kProgressTimeout.
+// an overdraft at each kCheckInterval of the serving clock. Its request then runs or is refused, as
+// any other. A user's incomplete overdrafts are limited to one, or a sixteenth of the budget. While
+// the node lacks memory, overdrafts begin only when no frame has been admitted for
+// kProgressTimeout.
 class FrameQueue {
  public:
   static constexpr Duration kCheckInterval = 10ms;
@@ -38,7 +39,7 @@ class FrameQueue {
   struct Reservation;
 
   bool TryAdmit(Reservation& reservation);
-  bool HasOverdraft(const Reservation& reservation) const;
+  bool ExceedsOverdraftLimit(const Reservation& reservation) const;
   void CheckWaiters();
 
   Environment environment_;

@@ -69,5 +69,15 @@ TEST_F(FrameQueueTest, OverdraftsAdmitOneFrameAtATimeWhileTheMemoryStaysFull) {
   EXPECT_THAT(admitted_indexes, ElementsAre(0, 2, 1));
 }
 
+TEST_F(FrameQueueTest, IncompleteOverdraftsOfOneUserTakeASixteenthOfTheBudget) {
+  budget = std::make_shared<NodeBudget>(environment,
+                                        Limits{.max_node_memory_bytes = 16 * (3 * kFrameSize)});
+  ResourceCharge downloads(budget, {.sid = "others"});
+  downloads.Adjust(Resource::kMemoryBytes, 16 * (3 * kFrameSize));
+  for (int index = 0; index < 5; ++index) ReserveFrame("first", index);
+  simulation.RunFor(10s);
+  EXPECT_THAT(admitted_indexes, ElementsAre(0, 1, 2));
+}
+
 }  // namespace
 }  // namespace godwit::sessions

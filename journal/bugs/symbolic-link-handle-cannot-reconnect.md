@@ -8,6 +8,7 @@
 and the search for a crashed node's file, which found another inode.
 
 **Fix.** Both use the open's rule, `OpensLinkItself`. A restoration never follows the last name, because a handle's stored path has no link to follow.
+A later test found a third such step: the comparison of the client's path with the handle's, if a linked directory made them differ. It accepts the link and its target.
 
 **Cost.** A client that names its file through a link misses the short route to that file's master, so its restoration asks all members.
 

@@ -55,9 +55,13 @@ Task<Status> CheckReconnectionPath(files::FileService& files, const files::Tree&
       files::FoldName(*normalized_path) == files::FoldName(*current_path)) {
     co_return Status::kSuccess;
   }
-  const auto info = co_await files.StatPath(tree, parts->file);
-  if (!info && files::IsTransient(info.error())) co_return info.error();
-  co_return info && info->inode == inode ? Status::kSuccess : Status::kInvalidParameter;
+  // With kDelete, the lookup ends at a symbolic link in the last name, as that of its open did.
+  for (const auto access : {files::AccessMask::kReadAttributes, files::AccessMask::kDelete}) {
+    const auto info = co_await files.CheckPathAccess(tree, parts->file, access);
+    if (!info && files::IsTransient(info.error())) co_return info.error();
+    if (info && info->inode == inode) co_return Status::kSuccess;
+  }
+  co_return Status::kInvalidParameter;
 }
 
 }  // namespace

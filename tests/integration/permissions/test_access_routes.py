@@ -111,14 +111,15 @@ def test_handles_of_a_link_and_through_it_reconnect(restricted_root_cluster, exi
     (site.directory / "library").mkdir(0o755)
     (site.directory / "library/plan").touch(0o644)
     (site.directory / "link").symlink_to("library/plan")
+    (site.directory / "linked_root").symlink_to(".")
     site.cluster.run_cli("share", "refresh", site.share)
     first = connect_user(site, "erik", 1)
-    handles = [first.open_durable("link", access=access, share="rwd", disposition=1)
-               for access in "dr"]
+    handles = [(path, first.open_durable(path, "RH", access, "rwd", disposition=1))
+               for path in ("link", "linked_root/link") for access in "dr"]
     site.cluster.kill_node(1) if crashes else first.close()
     second = connect_user(site, "erik", 0)
-    for handle in handles:
-        assert second.reconnect_handle("link", handle).status == Status.SUCCESS
+    for path, handle in handles:
+        assert second.reconnect_handle(path, handle).status == Status.SUCCESS
 
 
 @pytest.mark.parametrize("node_id", [0, 1])

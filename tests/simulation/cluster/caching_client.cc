@@ -128,7 +128,8 @@ void CachingClient::HandleReset() {
   if (!had_handle) return;
   for (Daemon& daemon : cluster_.GetDaemons()) {
     const Duration death_time = daemon.GetHistory().death_time;
-    if (death_time < loss_time_ && simulation_.GetTime() - kMaxMessageDelay < death_time)
+    if (death_time < loss_time_ &&
+        death_time > std::max(cache_.grant_time, simulation_.GetTime() - kMaxMessageDelay))
       change_time_ = loss_time_ = death_time;
   }
 }

@@ -184,5 +184,6 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The testers' reproductions](reproductions-0.3.md)
 - [The independent check after the redesign of writes, deletions, saves and handles](independent-check-0.4.md)
 - [The independent check of the speed work](independent-check-of-speed-work.md)
+- [Checks that excuse only what the manual allows](strict-checks.md)
 - [The release check of 0.4.0](release-check-0.4.md)
 - [Promises that had become weaker in 0.4.0](weakened-promises.md)

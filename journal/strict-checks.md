@@ -10,7 +10,7 @@ stricter rule can fail.
 
 | Entry | Old excuse | New rule | Proof that it can fail | Found |
 |---|---|---|---|---|
-| D73, stale data | After a seed's first storage error, no stale read, cached read, part or deleted file was reported | No excuse. A part's read may return the synced data if a failed sync reverts the file during that read | Defect `ignored-sync-error` | A stat found a deleted file; [open](#open) |
+| D73, stale data | After a seed's first storage error, no stale read, cached read, part or deleted file was reported | No excuse. A part's read may return the synced data if a failed sync reverts the file during that read | Defect `ignored-sync-error` | [A deletion ended without its unlink](bugs/requests-wait-for-failed-fence.md) beside a failed fence |
 | D73, reconnections | The same, and only `OBJECT_NAME_NOT_FOUND` counted as a loss | Only a failed write or sync of the handle's file or directory since its open; after a crash, also an older one of the file. Any status but the retryable one is a loss, unless a call failed during that reconnection | The bug on the right, in 8 of 2,500 seeds | [A storage error refused a reconnection](bugs/storage-error-refuses-reconnection.md) |
 | D74, simulator | Any stop or suspicion since the open, simultaneous failures, or 10 s | A handle that has not changed for 3 s survives three failed, stopped or suspected nodes. It is required for 14 s, and against conflicts for 12 s from its node's silence. Idle clients make such handles frequent | Without further backups, 1 of 1,300 seeds failed, which is too rare for a test | [A break during a disconnected handle's move](bugs/handle-lacks-backup-for-a-moment.md) removed all its backups |
 | D74, real processes | Two deaths, any stop or suspicion, any second fault, or 14 s, in three different ways | `handle_survival.py`: over three nodes, a failure during the reconnection, or the known issue of a change in the last seconds beside a second failed or silent node. 60 s after a crash, for a persistent handle, and for one that is only cached | `test_excuses.py` | Nothing |
@@ -21,7 +21,7 @@ stricter rule can fail.
 | D79 | A move could withdraw any request after 0.1 s. `exhaust_reserve` accepted any failed drain | A blocking lock request only in a stop. `exhaust_reserve` accepts only a drain that still waits | `WithdrawalRuleTest` | Nothing |
 | D80 | Overtaking before an interim answer was a note. The simulator allowed 100 ms | It is a violation if both requests waited for another paused or killed node. The simulator allows 50 ms | `test_excuses.py`, `OrdersRequestsThatWaitForARecoveryToWithin50Ms` | Nothing |
 | D81, releases | No deadline beside a network fault, or at a survivor with any fault | Only the storage and the fence agent suspend it, as in the manual. A survivor is excused if it has failed too, or was paused in the last second | `FaultHistoryTest` | Nothing |
-| D81, evictions | Any fault of the node in 8 s, also of its previous process; a harmless one if any other was near | 4 s, and only since its previous process's end. A harmless fault needs a second one of that node within 1 s, or is an outage of the whole storage beside another fault | `FaultHistoryTest` | A node that resumed evicted a healthy one; [open](#open) |
+| D81, evictions | Any fault of the node in 8 s, also of its previous process; a harmless one if any other was near | 4 s, and only since its previous process's end. A harmless fault needs a second one of that node within 1 s, or is an outage of the whole storage beside another fault | `FaultHistoryTest` | [A node that resumed evicted a healthy one](bugs/resumed-node-reports-outdated-silence.md) |
 | D81, answers | Any fault restarts the 15 s of `late_answer` | Unchanged: `late_release` reports such an answer unless the later fault was of the request's own node | `OnlyFaultsOfItsOwnNodeExtendARequestsDeadline` | |
 | D82 | A deadlock of Ceph and the lack of root gave skips | A scenario runs again after a deadlock, and must then complete. A second such skip fails pytest. `scripts/test` refuses to run without root, and `scripts/fault-test` fails if it has skipped a scenario | | |
 | D83, deletions | A power loss could undo an acknowledged deletion | No deleted or renamed name is stored at the end. The simulated volume now commits a removal before the reuse of its inode number, instead of renumbering the file | Defect `unreplayed-deletion` | A failed sync and a power loss undo a deletion; [open](#open) |
@@ -57,17 +57,10 @@ operations a second, where the eviction's append took over 2 s. That is outside 
 
 ## Open
 
-Each appeared once in about 45,000 seeds, the last one in 13,000 about moves. None has a scripted test yet.
-
-- **A power loss undid an acknowledged deletion.** The last close unlinked the file, and a call of the directory's sync failed. That close got an I/O error, and the
-  intent ended. `LinkRemover::CompleteDeletion` gives up there, because a repeated sync can succeed without storing the removal. Keeping the intent until a later sync
-  was not tried. `AcknowledgedRemoval` excuses a removal that both a storage error and a power loss of the storage have followed.
-- **A stat found a deleted file.** Two of three members were evicted and unfenced, and the third's storage stalled. The deleter's close then succeeded without
-  an unlink, and a stat that had waited as long found the file. Whether the deletion completes later is not known. No rule excuses it.
-- **A healthy node was evicted.** In a view of two, one node resumed after 3.2 s while the other was paused for 1.2 s. It evicted that one, whose last report
-  said that it did not hear its peer. `CanCauseEviction` excuses a short pause during which another node's outage ends.
+- [A failed sync and a power loss undo a deletion](bugs/failed-sync-ends-deletion-intent.md), once in 45,000 seeds. `AcknowledgedRemoval` excuses a removal that
+  both a storage error and a power loss of the storage have followed.
 - **A persistent handle did not survive one crash.** In a cluster of two, its read lease was broken 60 ms before the crash, and the survivor had errors of the cluster
-  log. It was not traced. No rule excuses it, so `scripts/test` runs only 120 further seeds about moves.
+  log. That was one seed in about 13,000 about moves, and was not traced. No rule excuses it, so `scripts/test` runs only 120 further seeds about moves.
 
 ## Left as they are
 

@@ -13,7 +13,7 @@ class AcknowledgedRemoval {
         request_time_(cluster.GetSimulation().GetTime()),
         power_loss_count_(cluster.GetStoragePowerLossCount()) {}
 
-  // By docs/known-issues.md, a deletion's intent ends although its directory's sync has failed.
+  // The known issue journal/bugs/failed-sync-ends-deletion-intent.md.
   bool MayBeUndone() const {
     return cluster_->GetStoragePowerLossCount() > power_loss_count_ &&
            cluster_->GetShareFaults().HasErrorSince(request_time_);

@@ -36,12 +36,6 @@ bool CanCauseEviction(const Cluster& cluster, const Fault& fault, NodeId node) {
     if (fault.name == kTotalStorageStall)
       return other.OverlapsInterval(fault.start_time - kReactionTime,
                                     fault.end_time + kCatchUpTime);
-    // docs/known-issues.md: a node that resumes can evict the paused one that has not heard it.
-    if (fault.name == kShortPause && other.severity == kFailure &&
-        other.start_time < other.end_time &&
-        fault.OverlapsInterval(other.end_time, other.end_time)) {
-      return true;
-    }
     return other.HasTarget(node) &&
            other.OverlapsInterval(fault.start_time - kCatchUpTime, fault.end_time + kCatchUpTime);
   };

@@ -3,9 +3,12 @@
 #include <future>
 #include <set>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "simulation/cluster/clients.h"
 #include "simulation/cluster/fault_history.h"
+#include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {
 namespace {
@@ -37,21 +40,52 @@ TEST(RunTest, ConnectionsMoveWithTheirLeasesAndLocksUnderFaults) {
   }
 }
 
+Scenario CreateScenarioWithFencing(membership::FencingMethod fencing_method) {
+  Scenario scenario;
+  node::Options& options = scenario.node_options;
+  options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
+  options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}};
+  options.membership.fencing_method = fencing_method;
+  options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
+  scenario.max_network_latency = scenario.max_storage_latency = 500us;
+  return scenario;
+}
+
+// An expected failure; see journal/bugs/failed-sync-ends-deletion-intent.md.
+TEST(PowerLossTest, DeletionSurvivesAFailedSyncAndAPowerLoss) {
+  Simulation simulation;
+  Cluster cluster(simulation, CreateScenarioWithFencing(membership::FencingMethod::kProcess));
+  Clients clients(cluster);
+  Volume& volume = simulation.GetVolume();
+  const std::string path = GetStoragePath("directory/file");
+  volume.WriteFile(path, "");
+  simulation.RunFor(10s);
+  ClientSession& session = clients.CreateSession(*cluster.GetRunningDaemons().front());
+  simulation.RunTask(session.Start());
+  auto handle = simulation.RunTask(session.Open({.path = "directory/file", .access = kReadAccess}));
+  ASSERT_TRUE(handle);
+  ASSERT_EQ(simulation.RunTask(session.RemovePath("directory/file")), Status::kSuccess);
+  volume.SetFaultInjector([&](const FileCall& call) -> std::optional<FileFault> {
+    if (call.operation != FileOperation::kSync || !call.path.starts_with(kShareDirectory) ||
+        volume.FindInode(path)) {
+      return std::nullopt;
+    }
+    return FileFault();
+  });
+  std::ignore = simulation.RunTask(session.Close(*handle));
+  ASSERT_FALSE(volume.FindInode(path));
+  simulation.RunFor(3s);
+  volume.SetFaultInjector({});
+  cluster.PowerOffAll();
+  simulation.RunFor(30s);
+  ASSERT_EQ(cluster.GetRunningDaemons().size(), 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(volume.FindInode(path)), "FindInode");
+}
+
 // The tests record faults without injecting them.
 class FaultHistoryTest : public testing::Test {
  protected:
   using enum Fault::Severity;
-
-  static Scenario CreateScenario() {
-    Scenario scenario;
-    node::Options& options = scenario.node_options;
-    options.membership.cluster_directory = options.addresses.cluster_directory = kClusterDirectory;
-    options.membership.node_ids = {NodeId{0}, NodeId{1}, NodeId{2}};
-    options.membership.fencing_method = membership::FencingMethod::kCommand;
-    options.bootstrap = {kUserName, kPassword, {{kShareName, std::string(kShareDirectory)}}};
-    scenario.max_network_latency = scenario.max_storage_latency = 500us;
-    return scenario;
-  }
 
   // Halts node 0 at the time 10 s, and returns 16 s later. No fence succeeds.
   FaultHistoryTest() {
@@ -69,7 +103,7 @@ class FaultHistoryTest : public testing::Test {
   }
 
   Simulation simulation_;
-  Cluster cluster_{simulation_, CreateScenario()};
+  Cluster cluster_{simulation_, CreateScenarioWithFencing(membership::FencingMethod::kCommand)};
 };
 
 TEST_F(FaultHistoryTest, OnlyAViolatedAssumptionExcusesALateRelease) {

@@ -59,20 +59,23 @@ TEST(PowerLossTest, DeletionSurvivesAFailedSyncAndAPowerLoss) {
   Volume& volume = simulation.GetVolume();
   const std::string path = GetStoragePath("directory/file");
   volume.WriteFile(path, "");
+  volume.CreateHardLink("/storage/link", path);  // A reuse of its number would commit the removal.
   simulation.RunFor(10s);
   ClientSession& session = clients.CreateSession(*cluster.GetRunningDaemons().front());
   simulation.RunTask(session.Start());
   auto handle = simulation.RunTask(session.Open({.path = "directory/file", .access = kReadAccess}));
   ASSERT_TRUE(handle);
   ASSERT_EQ(simulation.RunTask(session.RemovePath("directory/file")), Status::kSuccess);
+  std::deque failing_operations{FileOperation::kSync, FileOperation::kOpen};  // After the unlink.
   volume.SetFaultInjector([&](const FileCall& call) -> std::optional<FileFault> {
-    if (call.operation != FileOperation::kSync || !call.path.starts_with(kShareDirectory) ||
-        volume.FindInode(path)) {
+    if (failing_operations.empty() || call.operation != failing_operations.front() ||
+        !call.path.starts_with(kShareDirectory) || volume.FindInode(path)) {
       return std::nullopt;
     }
+    failing_operations.pop_front();
     return FileFault();
   });
-  std::ignore = simulation.RunTask(session.Close(*handle));
+  ASSERT_EQ(simulation.RunTask(session.Close(*handle)), Status::kUnexpectedIoError);
   ASSERT_FALSE(volume.FindInode(path));
   simulation.RunFor(3s);
   volume.SetFaultInjector({});

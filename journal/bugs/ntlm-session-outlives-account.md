@@ -11,6 +11,9 @@ account, and gives the others their present groups, as a new ticket would. A loc
 
 An expiry like a ticket's was rejected without a trial: a client would need a controller for its new logon, so an outage of the domain would cost its locks.
 
+The first version discarded a whole round at its timeout of 10 s, so with a controller 200 ms away no change ever applied. A round now keeps the answers of its first 5 s, or those
+before an error, and the next continues there.
+
 **Cost.** A node with such sessions makes one LDAP connection and at most 64 searches every 15 s. So a change takes 10 minutes to reach a node's 1,250 NTLM users.
 
-**Test.** `test_ntlm_goes_through_winbind`.
+**Test.** `test_ntlm_goes_through_winbind`, `IncompleteAnswersOfTheDomainReachEveryNtlmUser`. The 5 s were checked once, through a proxy that delayed LDAP.

@@ -1,6 +1,7 @@
 #include "domain/active_directory.h"
 
 #include <atomic>
+#include <chrono>
 
 #include <sys/mman.h>
 
@@ -107,13 +108,16 @@ auto ActiveDirectory::FindEnabledUsers(Credentials credentials, std::vector<std:
     -> Answer<LogonList> {
   return AskUnlessFailing<LogonList>(
       std::move(credentials),
-      [sids = std::move(sids), now = environment_.scheduler.GetWallTime()](
+      [sids = std::move(sids), now = environment_.scheduler.GetWallTime(),
+       deadline = std::chrono::steady_clock::now() + kQueryTimeout / 2](
           DirectoryConnection& directory) -> Result<LogonList, std::string> {
         LogonList logons;
         for (const std::string& sid : sids) {
           auto logon = directory.FindEnabledUser(sid, now);
-          if (!logon) return Fail(logon.error());
+          if (!logon && logons.empty()) return Fail(logon.error());
+          if (!logon) break;
           logons.push_back(*std::move(logon));
+          if (std::chrono::steady_clock::now() >= deadline) break;
         }
         return logons;
       });

@@ -82,6 +82,7 @@ class DomainBackend {
                                            std::vector<std::string> queries) = 0;
 
   // Returns one element per SID, which is nullopt if that user is deleted, disabled or expired.
+  // After the first SID, it stops early at an error, or if the controller is slow.
   virtual Answer<LogonList> FindEnabledUsers(DomainCredentialsPointer credentials,
                                              std::vector<std::string> sids) = 0;
 };

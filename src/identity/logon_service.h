@@ -42,7 +42,7 @@ class LogonService {
   virtual Task<Result<User>> AuthenticateWithNtlm(LogonAttempt attempt, NtlmProof proof) = 0;
 
   // Returns each of the domain's users with its present groups, or nullopt for one who may no
-  // longer log on. The error names the cause.
+  // longer log on. The list can omit the last users, but not the first. The error names the cause.
   virtual Task<Result<UserList, std::string>> RenewDomainUsers(std::vector<std::string> sids) = 0;
 };
 

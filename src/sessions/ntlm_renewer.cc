@@ -42,8 +42,10 @@ Task<bool> NtlmRenewer::RenewNextUsers() {
     sids.push_back(last_sid_);
   }
   const auto users = co_await manager_.GetPolicy().GetLogonService().RenewDomainUsers(sids);
+  // A user whose query always fails must not block the others.
+  last_sid_ = sids[users ? users->size() - 1 : 0];
   if (!users) co_return true;
-  for (std::size_t index = 0; index < sids.size(); ++index) {
+  for (std::size_t index = 0; index < users->size(); ++index) {
     const std::optional<User>& user = (*users)[index];
     for (const SessionId id : sessions_by_sid.at(sids[index])) {
       // The node that has a moving session afterwards renews it in its own turn.

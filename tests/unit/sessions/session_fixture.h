@@ -37,8 +37,10 @@ class FakeDirectory final : public identity::LogonService, public identity::Prin
     if (!proof.verify_nt_hash(std::string(16, 'h'))) co_return Fail(Status::kLogonFailure);
     co_return User{std::move(attempt.name), "S-1-5-21-1"};
   }
-  Task<Result<UserList, std::string>> RenewDomainUsers(std::vector<std::string> /*sids*/) override {
-    co_return Fail(std::string("no domain"));
+  // Reports only the first of `sids`, as disabled. Fails if that is "unreadable".
+  Task<Result<UserList, std::string>> RenewDomainUsers(std::vector<std::string> sids) override {
+    if (sids.front() == "unreadable") co_return Fail(std::string("cannot read tokenGroups"));
+    co_return UserList(1);
   }
   Task<identity::PrincipalList> FindPrincipals(std::vector<std::string> texts) override {
     co_return identity::PrincipalList(texts.size());

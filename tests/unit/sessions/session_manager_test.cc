@@ -308,6 +308,16 @@ TEST_F(ProbedClientTest, DoesNotProbeAfterConnectionFailure) {
   EXPECT_THAT(probes, testing::IsEmpty());
 }
 
+TEST_F(SessionManagerTest, IncompleteAnswersOfTheDomainReachEveryNtlmUser) {
+  lease.ExtendTo(Time::max());
+  const auto groups = std::make_shared<const identity::DomainGroups>(std::vector<access::Sid>());
+  std::vector<SessionPointer> sessions;
+  for (const char* sid : {"unreadable", "user1", "user2"})
+    sessions.push_back(manager.CreateSession({sid, sid, groups}, {.link = &link}).value());
+  simulation.RunFor(50s);
+  EXPECT_THAT(manager.ListSessions(), testing::UnorderedElementsAre(session, sessions.front()));
+}
+
 TEST_F(SessionManagerTest, ForceCloseReleasesHandlesAndClosesConnection) {
   EXPECT_THAT(manager.ListSessions(), testing::ElementsAre(session));
   EXPECT_EQ(simulation.RunTask(manager.ForceCloseSession(session->GetId())), Status::kSuccess);

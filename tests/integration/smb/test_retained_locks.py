@@ -516,6 +516,23 @@ def test_stop_keeps_lock_of_handle_that_is_not_durable(
     wait_until(lambda: not os.path.exists(f"/proc/{pid}"), description="the exit")
 
 
+def test_stop_hands_durable_handle_over_after_a_long_wait(fresh_cluster, connect_leasing):
+    locker, editor = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 1)
+    file_id, handle = locker.open_file("database"), editor.open_durable("document")
+    assert locker.lock_range(file_id, *RANGE) == Status.SUCCESS
+    pid = fresh_cluster.get_node_status(1)["pid"]
+    os.kill(pid, signal.SIGTERM)
+    time.sleep(32)  # Beyond the stop's timeout.
+    locker.send_request(Command.LOCK, encode_lock(file_id, *RANGE, UNLOCK))
+    wait_until(lambda: not os.path.exists(f"/proc/{pid}"), description="the exit")
+
+    opener = connect_leasing(fresh_cluster, 0)
+    opener.send_open("document", "")
+    assert opener.receive_response().status == Status.PENDING
+    reconnected = connect_leasing(fresh_cluster, 2).reconnect_handle("document", handle)
+    assert (reconnected.status, reconnected.caching) == (Status.SUCCESS, "RHW")
+
+
 def test_stop_keeps_share_mode_of_handle_that_is_not_durable(fresh_cluster, connect_leasing):
     client, other = connect_leasing(fresh_cluster, 1), connect_leasing(fresh_cluster, 0)
     file_id = client.open_file("file", share="r")

@@ -21,6 +21,8 @@ constexpr Duration kForcedCloseDelay = 15s;
 constexpr Duration kStopTimeout = 30s;
 // A stop continues for so long after a session has left or a sync has ended.
 constexpr Duration kStopProgressTimeout = 5s;
+// From the end of a stop's wait for a lock, for the disconnections and the durable handles' move.
+constexpr Duration kDisconnectionTimeout = 20s;
 // An outage, during which no session can move, extends a stop by at most this time.
 constexpr Duration kMaxStopExtension = 120s;
 constexpr Duration kOfferInterval = 1s;
@@ -259,56 +261,63 @@ std::size_t NodeDrainer::CountRemainingWork() const {
   return count;
 }
 
+SessionPointer NodeDrainer::FindAwaitedSession() const {
+  const std::vector<SessionPointer> sessions = sessions_.ListSessions();
+  const auto holder = std::ranges::find_if(
+      sessions, [this](const SessionPointer& session) { return !CanClose(*session); });
+  return holder == sessions.end() ? nullptr : *holder;
+}
+
+void NodeDrainer::LogAwaitedSession(const Session& session) const {
+  environment_.logger.warn(
+      "the stop waits for {} that cannot move, until `godwit node drain {} --force` or "
+      "SIGINT: user={:?} client={} lock_count={}",
+      session.GetLockCount() > 0 ? "locks" : "handles", environment_.self.id,
+      session.GetUser().name, session.GetAttachment().client_address, session.GetLockCount());
+}
+
 Task<> NodeDrainer::WaitForStopTimeout() {
   Scheduler& scheduler = environment_.scheduler;
   const Duration earlier_sync_duration = source_.GetSyncDuration();
   Duration elapsed_time{};  // It excludes `extension`.
   Duration extension{};
-  Duration progress_time{};
+  Duration min_timeout{};
+  Duration warning_time = kStopTimeout;
   std::size_t min_count = SIZE_MAX;
-  while (elapsed_time < std::max(kStopTimeout + source_.GetSyncDuration() - earlier_sync_duration,
-                                 progress_time + kStopProgressTimeout)) {
+  while (stop_completion_ &&
+         elapsed_time < std::max(kStopTimeout + source_.GetSyncDuration() - earlier_sync_duration,
+                                 min_timeout)) {
     const Time start_time = scheduler.GetTime();
     const Time serving_start_time = GetTime();
     co_await SleepFor(scheduler, kLockPollInterval);
     const Duration step = scheduler.GetTime() - start_time;
-    const bool has_clients = sessions_.GetSessionCount() > 0 || HasDisconnectedHandles();
-    const Duration outage = has_clients ? step - (GetTime() - serving_start_time) : Duration{};
+    const Duration outage = step - (GetTime() - serving_start_time);
     const Duration excluded_time = std::min(outage, kMaxStopExtension - extension);
     extension += excluded_time;
     elapsed_time += step - excluded_time;
+    if (const SessionPointer holder = FindAwaitedSession()) {
+      min_timeout = elapsed_time + kDisconnectionTimeout;
+      if (elapsed_time >= warning_time) {
+        warning_time = elapsed_time + kStopTimeout;
+        LogAwaitedSession(*holder);
+      }
+    }
     if (elapsed_time < kStopTimeout - kStopProgressTimeout) continue;
     if (const std::size_t count = CountRemainingWork(); count < min_count) {
       min_count = count;
-      progress_time = elapsed_time;
+      min_timeout = std::max(min_timeout, elapsed_time + kStopProgressTimeout);
     }
   }
 }
 
 Task<> NodeDrainer::EnforceStopTimeout() {
-  bool was_restart = IsRestart();
+  const bool was_restart = IsRestart();
   co_await WaitForStopTimeout();
-  for (Time warning_time; stop_completion_;
-       co_await SleepFor(environment_.scheduler, kLockPollInterval)) {
-    // A signal or a forced drain has ended a restart's wait, and its disconnections follow.
-    if (std::exchange(was_restart, IsRestart()) && !IsRestart()) co_await WaitForStopTimeout();
-    if (!stop_completion_) break;
-    const std::vector<SessionPointer> sessions = sessions_.ListSessions();
-    const auto holder = std::ranges::find_if(
-        sessions, [this](const SessionPointer& session) { return !CanClose(*session); });
-    if (holder == sessions.end()) {
-      environment_.logger.warn("the handover is incomplete, so the remaining sessions are lost");
-      std::exchange(stop_completion_, nullptr)();
-    } else if (environment_.scheduler.GetTime() >= warning_time) {
-      warning_time = environment_.scheduler.GetTime() + kStopTimeout;
-      environment_.logger.warn(
-          "the stop waits for {} that cannot move, until `godwit node drain {} --force` or "
-          "SIGINT: user={:?} client={} lock_count={}",
-          (*holder)->GetLockCount() > 0 ? "locks" : "handles", environment_.self.id,
-          (*holder)->GetUser().name, (*holder)->GetAttachment().client_address,
-          (*holder)->GetLockCount());
-    }
-  }
+  // A signal or a forced drain has ended a restart's wait, and its disconnections follow.
+  if (was_restart && !IsRestart()) co_await WaitForStopTimeout();
+  if (!stop_completion_) co_return;
+  environment_.logger.warn("the handover is incomplete, so the remaining sessions are lost");
+  std::exchange(stop_completion_, nullptr)();
 }
 
 Task<> NodeDrainer::CompleteStop(Callback completion) {

@@ -66,6 +66,10 @@ class NodeDrainer {
   void CountDisconnection();
   // Counts the sessions, and their handles that are being synced.
   std::size_t CountRemainingWork() const;
+  // Returns a session for which CanClose is false, or null.
+  sessions::SessionPointer FindAwaitedSession() const;
+  void LogAwaitedSession(const sessions::Session& session) const;
+  // Returns at the stop's completion too. There is no timeout while a session is awaited.
   Task<> WaitForStopTimeout();
   Task<> EnforceStopTimeout();
   // Calls `completion` once the sessions that have already ended have closed their handles, and so

@@ -47,7 +47,10 @@ bool IsFailoverStep(const ClusterState& base, const ClusterState& state) {
 LogResult<StagedFile> StageState(FileSystem& file_system, std::string_view cluster_directory,
                                  const ClusterState& base, const ClusterState& state) {
   const std::string content = EncodeState({base.index, base.view.generation}, state);
-  auto file = StagedFile::Create(file_system, cluster_directory, content);
+  // The declaration of death follows an eviction at once, so that view keeps its temporary name.
+  auto file =
+      StagedFile::Create(file_system, cluster_directory, content,
+                         state.view.evicted.empty() ? std::nullopt : std::optional(base.index));
   if (file || file.error().code != LogErrorCode::kDiskFull) return file;
   auto reserved_file =
       StagedFile::CreateFromReserve(file_system, cluster_directory, kReserveDirectory, content);
@@ -196,7 +199,7 @@ LogResult<ClusterState> ClusterLog::AppendAddresses(const ClusterState& base,
 // A stream of batches cannot starve this: each batch needs two syncs, and a retry here needs none.
 LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, ClusterState state,
                                                 const std::atomic<bool>& is_withdrawn) {
-  const auto file = StageState(file_system_, cluster_directory_, base, state);
+  auto file = StageState(file_system_, cluster_directory_, base, state);
   if (!file) return Fail(file.error());
   for (state.index = base.index;;) {
     const auto cursor =
@@ -210,7 +213,10 @@ LogResult<ClusterState> ClusterLog::AppendState(const ClusterState& base, Cluste
     if (is_withdrawn) return Fail(LogError{LogErrorCode::kWithdrawn, "it was withdrawn"});
     state.index = cursor->tail_index + 1;
     const auto published = PublishEntry(*file, state.index);
-    if (published) return state;
+    if (published) {
+      file->KeepTemporaryName();
+      return state;
+    }
     if (published.error().code != LogErrorCode::kConflict) return Fail(published.error());
   }
 }
@@ -281,8 +287,11 @@ LogResult<> ClusterLog::CompactEntries(Snapshot snapshot) {
   if (result) result = snapshots->StoreSnapshot(std::move(snapshot));
   if (result) result = snapshots->DeleteSnapshotsBelow(end_index);
   if (!result) return result;
-  return entries.DeleteIndexes(
+  result = entries.DeleteIndexes(
       [&](LogIndex index) { return index < end_index && index != retained_state->index; });
+  // An append that is still based on such a state has lost.
+  StagedFile::DiscardKeptNames(file_system_, cluster_directory_, retained_state->index);
+  return result;
 }
 
 LogResult<Snapshot> ClusterLog::ReadSnapshot() {

@@ -6,30 +6,50 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "base/parse_integer.h"
+
 namespace godwit::cluster_log {
 namespace {
 
 // A state with 300 members and as many addresses fits a file.
 constexpr std::size_t kReserveFileSize = std::size_t{16} << 10;
+constexpr std::string_view kBaseIndexSeparator = ".after.";
 
 // Exclusive creation makes a temporary name unique; the hash only makes collisions rare.
 std::uint64_t HashContent(std::string_view content) {
   return XXH3_64bits(content.data(), content.size());
 }
 
+std::optional<LogIndex> ParseBaseIndex(std::string_view name) {
+  const std::size_t position = name.find(kBaseIndexSeparator);
+  if (position == std::string_view::npos) return std::nullopt;
+  return ParseInteger<LogIndex>(name.substr(position + kBaseIndexSeparator.size()));
+}
+
 }  // namespace
 
 LogResult<StagedFile> StagedFile::Create(FileSystem& file_system,
                                          std::string_view cluster_directory,
-                                         std::string_view content) {
+                                         std::string_view content,
+                                         std::optional<LogIndex> base_index) {
   auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
   if (!directory) return Fail(directory.error());
   const std::uint64_t hash = HashContent(content);
   for (int attempt = 0;; ++attempt) {
     std::string name = fmt::format("{:016x}.{}", hash, attempt);
+    if (base_index) name += fmt::format("{}{}", kBaseIndexSeparator, *base_index);
     const auto file = directory->CreateSyncedFile(name, content);
     if (file) return StagedFile(std::move(*directory), std::move(name));
     if (file.error().code != LogErrorCode::kConflict) return Fail(file.error());
+  }
+}
+
+void StagedFile::DiscardKeptNames(FileSystem& file_system, std::string_view cluster_directory,
+                                  LogIndex end_index) {
+  const auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
+  const auto names = directory.and_then(&Directory::ListNames);
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (ParseBaseIndex(name).value_or(end_index) < end_index) directory->DiscardFile(name);
   }
 }
 
@@ -97,6 +117,10 @@ LogResult<> StagedFile::PublishAs(const Directory& directory, const std::string&
   const auto synced = directory.SyncNames();
   if (!synced) return Fail(LogError{LogErrorCode::kOutcomeUnknown, synced.error().message});
   return {};
+}
+
+void StagedFile::KeepTemporaryName() {
+  if (ParseBaseIndex(name_)) name_.clear();
 }
 
 // Two writers can link one file of the reserve before either removes its name there. The first may

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,8 +11,14 @@ namespace godwit::cluster_log {
 // A synced temporary file that can be published under a name that only one writer obtains.
 class StagedFile {
  public:
+  // `base_index` is that of the state which `content` succeeds; see KeepTemporaryName.
   static LogResult<StagedFile> Create(FileSystem& file_system, std::string_view cluster_directory,
-                                      std::string_view content);
+                                      std::string_view content,
+                                      std::optional<LogIndex> base_index = std::nullopt);
+
+  // Removes the temporary names that were created with a `base_index` below `end_index`.
+  static void DiscardKeptNames(FileSystem& file_system, std::string_view cluster_directory,
+                               LogIndex end_index);
 
   // Like Create, but overwrites a file of the subdirectory `reserve_name`, which needs no free
   // space. Fails with kDiskFull if none is left.
@@ -31,6 +38,11 @@ class StagedFile {
   // file, and otherwise with kOutcomeUnknown.
   LogResult<> PublishAs(const Directory& directory, const std::string& name) const;
 
+  // If the file was created with a `base_index`, leaves its temporary name to DiscardKeptNames.
+  // When a file's first name is removed, CephFS moves the inode to the other one. That blocks the
+  // other directory, for several seconds if many busy hosts read it.
+  void KeepTemporaryName();
+
  private:
   StagedFile(Directory directory, std::string name)
       : directory_(std::move(directory)), name_(std::move(name)) {}
@@ -40,7 +52,7 @@ class StagedFile {
   SystemResult<bool> IsPublishedAs(const Directory& directory, const std::string& name) const;
 
   Directory directory_;
-  std::string name_;  // Empty after a move.
+  std::string name_;  // Empty after a move, or if it is kept.
 };
 
 }  // namespace godwit::cluster_log

@@ -17,10 +17,6 @@ namespace {
 // A working fence agent has usually succeeded by then, so a join does not overlap the failover.
 constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 
-// Staggers the members that replace the master.
-constexpr Duration kDeclarationRankDelay = 100ms;
-constexpr Duration kMaxDeclarationRankDelay = 1s;
-
 bool IsStop(const std::optional<ModeChange>& change) {
   return change && cluster_log::IsStopMode(change->mode, change->has_client_link == false);
 }
@@ -162,9 +158,8 @@ std::optional<View> Election::PlanMasterReplacement() {
   const Duration now = node_.running_clock.GetElapsed();
   if (!round_.replacement_wait_start) round_.replacement_wait_start = now;
   const auto rank = std::ranges::find(view.members, node_.self) - view.members.begin();
-  const Duration delay =
-      kMasterTimeout + std::min(rank * kDeclarationRankDelay, kMaxDeclarationRankDelay);
-  if (now - *round_.replacement_wait_start < delay) return std::nullopt;
+  if (now - *round_.replacement_wait_start < kMasterTimeout + GetRankDelay(rank))
+    return std::nullopt;
   return BuildView({}, {});
 }
 

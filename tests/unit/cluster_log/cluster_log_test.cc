@@ -91,7 +91,20 @@ TEST_F(ClusterLogTest, ReadsBackViewAndAddresses) {
   EXPECT_EQ(log_.ReadState().value(), latest);
   EXPECT_EQ(log_.ReadStateChanges({}).value().states, (std::vector{state_, assigned, latest}));
   EXPECT_EQ(process_.GetDescriptorCount(), 0);
-  EXPECT_TRUE(volume_.FindInode("/shared/cluster/temporary")->entries.empty());
+}
+
+TEST_F(ClusterLogTest, OnlyPublishedEvictionKeepsItsTemporaryNameUntilItIsCompacted) {
+  const auto kept_names = ElementsAre(testing::EndsWith(".after.0"));
+  EXPECT_THAT(ListNames("temporary"), kept_names);
+  AppendBatches(2, 3);
+  const View death{.members = {kMember}, .recovery_master = kMember.id};
+  const ClusterState latest = log_.AppendView(state_, death).value();
+  ASSERT_TRUE(log_.AppendAddresses(latest, {{"10.0.0.1", kMember}}));
+  EXPECT_EQ(GetErrorCode(log_.AppendView(state_, view_)), kConflict);
+  EXPECT_THAT(ListNames("temporary"), kept_names);
+  ASSERT_TRUE(log_.CompactEntries({5, "snapshot"}));
+  EXPECT_THAT(ListNames("temporary"), ElementsAre());
+  EXPECT_THAT(ListNames("log"), ElementsAre("5"));
 }
 
 TEST_F(ClusterLogTest, CreateClusterLeavesExistingClusterUnchanged) {

@@ -39,6 +39,35 @@ TEST(MasterFailureTest, AnotherMemberReplacesAMasterThatCannotAppend) {
   }
 }
 
+TEST(MasterFailureTest, FewOfManyMembersProposeWhileAppendsAreSlow) {
+  for (const int victim_rank : {0, 23}) {
+    TestCluster cluster(24, kCephFs);
+    cluster.StartAllNodes();
+    const std::uint64_t earlier_count = cluster.GetCount("membership.proposal");
+    cluster.PowerOffNode(ListNodesByRole(cluster)[victim_rank]);
+    cluster.StallStorage([](const simulation::FileCall& call) {
+      return call.operation == simulation::FileOperation::kLink;
+    });
+    cluster.RunFor(victim_rank == 0 ? 5500ms : 7500ms);
+    const std::uint64_t proposal_count = cluster.GetCount("membership.proposal") - earlier_count;
+    EXPECT_GE(proposal_count, 2);
+    EXPECT_LE(proposal_count, 4) << "victim_rank=" << victim_rank;
+  }
+}
+
+TEST(MasterFailureTest, LaterMemberReplacesTheMasterIfTheFirstFourCannotAppend) {
+  TestCluster cluster(24, kCephFs);
+  cluster.StartAllNodes();
+  const NodeIndexes indexes = ListNodesByRole(cluster);
+  const Member victim = cluster.GetDaemon(indexes[0]).process.GetMember();
+  cluster.PowerOffNode(indexes[0]);
+  cluster.StallStorage([&](const simulation::FileCall& call) {
+    return call.operation == simulation::FileOperation::kLink &&
+           ToInteger(call.caller.id) <= indexes[4];
+  });
+  EXPECT_TRUE(cluster.RunUntil([&] { return !IsListed(cluster.latest_view, victim); }, 15s));
+}
+
 TEST(MasterFailureTest, SlowFenceSurvivesTheMastersFailureAtAnyTime) {
   for (Duration failure_delay = 4s; failure_delay <= 11s; failure_delay += 1s) {
     TestCluster cluster(5, kCommand);

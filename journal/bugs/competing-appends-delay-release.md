@@ -16,7 +16,9 @@ back, which took 0.4 to 1.5 s with a few slow hosts. Two things made many such s
 **Wrong guess.** That the race or the rename is slow by itself. A script with the same calls on 24 further mounts needed at most 0.7 s per entry.
 Those mounts were idle; the nodes' mounts answer a revocation behind their other requests.
 
-**Cost.** If the first four members cannot append, each further one that cannot adds 3 s. `temporary/` has a few more names.
+**Not proven.** A control run of the old build on faster machines had the same total times as the fixed one.
+
+**Cost.** The eviction no longer goes to the fastest of all members, and came about 1 s later. If the first four members cannot append, each further one that cannot adds 3 s. `temporary/` has a few more names.
 
 **Tests.** `FewOfManyMembersProposeWhileAppendsAreSlow`, `LaterMemberReplacesTheMasterIfTheFirstFourCannotAppend` and
 `OnlyPublishedEvictionKeepsItsTemporaryNameUntilItIsCompacted`. They count proposals and names; only the large runs show the time.

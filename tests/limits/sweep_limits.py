@@ -13,6 +13,7 @@ import os
 import random
 import resource
 import shutil
+import signal
 import sys
 from pathlib import Path
 from time import monotonic
@@ -126,6 +127,7 @@ def parse_options():
 
 def main():
     options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the storage's servers too.
     names = options.events or LimitEvents.list_names()
     if options.sample:
         names = random.Random(options.seed).sample(names, options.sample)

@@ -18,7 +18,7 @@ had all handles again. Any other has the longest request. The desktops belong to
 
 | Event | 0.5 ms | 5 ms | 20 ms | CephFS | 10×, 0.5 ms | 10×, 5 ms | 10×, 20 ms | 10×, CephFS |
 |---|---|---|---|---|---|---|---|---|
-| `kill` | 4, 4 | 4, 4 | 6, 7 | 4, 20 | 4, 39 | 5, 53 | **6, 79, failed** | not run |
+| `kill` | 4, 4 | 4, 4 | 6, 7 | 4, 20 | 4, 39 | 5, 53 | **6, 79, failed** | **4, 111, failed** |
 | `kill_peer` | 4, 4 | 4, 5 | 6, 1 | 5, 6 | 4, 4 | 4, 2 | 6, 6 | 4, 10 |
 | `interrupt` | 0, 4 | 1, 6 | 7, 16 | 1, 26 | 2, 51 | 2, 47 | **3, 74, failed** | not run |
 | `pause` | 4, 4 | 4, 8 | 6, 6 | 5, 16 | 4, 35 | 5, 53 | 6, 62 | not run |
@@ -47,7 +47,8 @@ had all handles again. Any other has the longest request. The desktops belong to
 | `restore` | 0.1 | 0.4 | 1.4 | 0.1 | 0.1 | 0.4 | 1.8 | 0.2 |
 | `doctor` | 0.0 | 0.1 | 0.3 | 0.1 | 0.0 | 0.1 | 0.3 | 0.1 |
 
-The two failures were durable handles that [expired before their reconnection](bugs/orphan-expires-before-reconnection.md): 6,786 and 2,714 of 37,500. After that fix both cells passed, with reconnections of 71 and 69 s.
+The failures at 20 ms were durable handles that [expired before their reconnection](bugs/orphan-expires-before-reconnection.md): 6,786 and 2,714 of 37,500. After that fix both cells passed, with reconnections of 71 and 69 s.
+On CephFS, `kill` lost 2,557 before that fix. **It still lost 654 after it**, and one request took 90 s. That was one run, and its cause was not traced.
 
 Before the uploads' fix, `upload_in_stall` at 5 ms reset 454 connections. Afterwards one run of `upload_in_drain` had 814 refusals, and no other had any. With `--single-host`, one of three kills
 [kept its locks for 28 s](bugs/node-killed-in-write-keeps-locks.md), and none of six after that fix.
@@ -60,7 +61,7 @@ outage to 5 s after its start. `EVENT@N` starts it at the event's call number N 
 | Event | Passed at | Failed at |
 |---|---|---|
 | `drain` | 0 to 14 | |
-| `stop` | 0 to 10 | 11 and 12, after the handover: the node gave up after 30 s, its exit blocked, and its host was fenced. 13 and 14 did not run |
+| `stop` | 0 to 10 | 11 and 12, after the handover: the node gave up after 30 s, its exit blocked, and its host [was fenced](bugs/outage-in-stop-fences-host.md). 13 and 14 did not run, and no step ran after that fix |
 | `restart` | 0 to 9 | 10 and 11, likewise. 12 to 14 did not run |
 | `kill`, with an outage of 75 s | 3 and 6 | 8, 10, 12 and 14, once the death was stored: durable handles [expired](bugs/orphan-expires-before-reconnection.md) during the outage. After that fix, 8, 10 and 14 passed |
 

@@ -99,6 +99,17 @@ TEST_F(MaintenanceTest, StopWaitsForADestinationThatOpensTheShareSlowly) {
   EXPECT_EQ(CountMovedSessions(), 1);
 }
 
+// An exit during the outage could not record its own death, so its host would be fenced.
+TEST_F(MaintenanceTest, StopWithoutSessionsOutlastsAnOutage) {
+  const auto stall = simulation_.StallStorage([](const FileCall&) { return true; });
+  StopSource();
+  simulation_.RunFor(60s);
+  EXPECT_FALSE(has_stopped_);
+  simulation_.EndStall(stall);
+  simulation_.RunFor(20s);
+  EXPECT_TRUE(has_stopped_);
+}
+
 TEST_F(MaintenanceTest, DestinationOpensTheShareOnceForAllSessions) {
   constexpr int kSessionCount = 200;
   for (int index = 0; index < kSessionCount; ++index) AddWriter(fmt::to_string(index));

@@ -16,6 +16,6 @@ not shown, so a crash between those steps does no harm. The list has a marker fo
 
 **Cost.** On XFS, ext4 and CephFS, a directory's rename has two more calls for each enclosing share, or four if that has quotas. A list of release 0.4.0 has no markers, so
 it follows the rename of a quota's own directory, but that of a directory above it only after another `quota set`.
-A rename fails, and changes nothing, if the list cannot take the new paths: with `DISK_FULL` at a limit on the number of files, or with `OBJECT_NAME_INVALID` if one is too long for a symbolic link.
+The same holds if the list has no space for a new path, or that is too long for a symbolic link. The first version refused such a rename.
 
-**Tests.** `test_list_shows_the_quota_of_a_renamed_directory`, `test_quotas_match_a_model`.
+**Tests.** `test_list_shows_the_quota_of_a_renamed_directory`, `test_quotas_match_a_model`, `test_directory_of_a_quota_is_renamed_at_the_file_limit`.

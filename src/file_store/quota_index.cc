@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "file_store/entry_jobs.h"
+#include "file_store/metadata.h"
 
 namespace godwit::files {
 namespace {
@@ -131,7 +132,11 @@ SystemResult<> RenameInQuotaIndexes(FileSystem& file_system,
     new_paths.push_back(std::string(new_path.substr(share_path.size())) +
                         path.substr(old_directory.size()));
   }
-  return AddLinks(file_system, **index, new_paths).and_then(rename_in_other_indexes).map([&] {
+  const SystemResult<> added = AddLinks(file_system, **index, new_paths);
+  // The index is only for listing, so its lack of space must not refuse a client's rename.
+  if (!added && ToStatus(added) != Status::kDiskFull && added.error() != errc::filename_too_long)
+    return added;
+  return rename_in_other_indexes().map([&] {
     // A link that remains names no quota, so it is not listed.
     for (const std::string& path : *old_paths)
       std::ignore = file_system.UnlinkFile(**index, FormatLinkName(path));

@@ -45,6 +45,25 @@ def test_list_shows_the_quota_of_a_renamed_directory(start_ceph_cluster, connect
     assert "data/tunnel" in cluster.run_cli("quota", "list").stdout
 
 
+def test_directory_of_a_quota_is_renamed_at_the_file_limit(start_ceph_cluster, connect):
+    cluster = start_ceph_cluster(1)
+    session = connect(cluster)
+    session.mkdir("data", "bridge")
+    cluster.run_cli("quota", "set", "data/bridge", "100M")
+    os.setxattr(cluster.share_directory, "ceph.quota.max_files", b"1")
+
+    def is_creation_refused():
+        try:
+            session.mkdir("data", os.urandom(4).hex())
+        except godwit.Error as error:
+            return error.status == godwit.Status.DISK_FULL
+        return False
+
+    wait_until(is_creation_refused)
+    session.rename("data", "bridge", "tunnel")
+    assert os.getxattr(cluster.share_directory / "tunnel", "ceph.quota.max_bytes") == b"104857600"
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 def test_quotas_match_a_model(start_ceph_cluster, connect, seed):
     cluster = start_ceph_cluster(2)

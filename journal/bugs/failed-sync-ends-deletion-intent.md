@@ -7,6 +7,8 @@ close gets an I/O error. If the storage then loses power before another sync of 
 
 **Cause.** `LinkRemover::RemoveLinkDurably` skips the sync if it cannot open the parent, as if that were gone. The name is absent, so the intent ends.
 
-**Open.** No fix was tried. `OpenCachedParent` would have to tell a missing directory from a failed open, and the deletion be repeated after the latter.
+**Fix.** `OpenCachedParent` returns its error. If that is transient and the name is absent, the deletion keeps its intent and is repeated.
 
-**Expected failure.** `DeletionSurvivesAFailedSyncAndAPowerLoss`.
+**Cost.** None without an error.
+
+**Test.** `DeletionSurvivesAFailedSyncAndAPowerLoss`.

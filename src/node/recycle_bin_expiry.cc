@@ -91,6 +91,7 @@ Task<Status> RecycleBinExpiry::ApplyToDirectory(
 // Fails with kAccessDenied if the directory is not the server's.
 Task<Status> RecycleBinExpiry::RepairDirectory(const std::string& bin_path,
                                                const std::string& path) {
+  const records::ScopedLock lock = co_await services_.files.GetRecycleBin().LockBin(bin_path);
   const Status status = co_await ApplyToDirectory(bin_path, [&](const files::Handle& bin) {
     return services_.files.GetRecycleBin().RepairDirectory(
         bin, std::string_view(path).substr(bin_path.size()));
@@ -147,6 +148,7 @@ Task<bool> RecycleBinExpiry::ExpireBin(std::string bin_path, bool is_inner) {
 
 // The directory of a quota can be deleted only without its bin.
 Task<> RecycleBinExpiry::RemoveEmptyBin(const std::string& bin_path) {
+  const records::ScopedLock lock = co_await services_.files.GetRecycleBin().LockBin(bin_path);
   for (const std::string& path : co_await ListDirectories(bin_path)) {
     if (files::ParseUserDirectoryName(GetLastName(path)) && (co_await ListEntries(path)).empty())
       std::ignore = co_await DeleteEntry(path);

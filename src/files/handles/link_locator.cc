@@ -96,17 +96,16 @@ Task<Result<Location>> LinkLocator::ReadLink(const Handle& handle, bool uses_cac
   co_return location;
 }
 
-Task<std::optional<Directory>> LinkLocator::OpenCachedParent(const Tree& tree,
-                                                             std::string_view path) {
+Task<Result<Directory>> LinkLocator::OpenCachedParent(const Tree& tree, std::string_view path) {
   const std::string_view parent_path = GetParentPath(path);
   if (!IsBelow(path, tree.root->path) || IsInternalName(GetLastName(parent_path)))
-    co_return std::nullopt;
+    co_return Fail(Status::kObjectPathNotFound);
   auto parent = co_await resolver_.FindDirectory(tree, std::string(parent_path));
-  if (!parent || parent->path != parent_path ||
-      co_await resolver_.OpenDirectory(tree, *parent) != Status::kSuccess) {
-    co_return std::nullopt;
-  }
-  co_return *std::move(parent);
+  if (!parent) co_return parent;
+  if (parent->path != parent_path) co_return Fail(Status::kObjectPathNotFound);
+  const Status status = co_await resolver_.OpenDirectory(tree, *parent);
+  if (status != Status::kSuccess) co_return Fail(status);
+  co_return parent;
 }
 
 Task<Result<Location>> LinkLocator::FindLink(const Handle& handle, std::optional<OpenMode> mode) {

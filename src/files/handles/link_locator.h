@@ -29,9 +29,9 @@ class LinkLocator {
   // LookUpLink first if it `uses_cache`, and otherwise fails as LocateLink does.
   Task<Result<Location>> ReadLink(const Handle& handle, bool uses_cache, EntryLock* lock = nullptr);
 
-  // Returns the open directory that the cached paths have above the absolute `path`, if any. After
-  // a direct change it need not contain that entry.
-  Task<std::optional<Directory>> OpenCachedParent(const Tree& tree, std::string_view path);
+  // Returns the open directory that the cached paths have above the absolute `path`. After a direct
+  // change it need not contain that entry.
+  Task<Result<Directory>> OpenCachedParent(const Tree& tree, std::string_view path);
 
   // Returns true if a rename or replacement of the link has begun while it was open. Some FUSE
   // servers bind a lookup to its path, so the open that follows one can then find another file.

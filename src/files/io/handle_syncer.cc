@@ -16,7 +16,7 @@ namespace godwit::files {
 // Needed even if this handle did not create the file: its creator may not have synced it.
 Task<Status> HandleSyncer::SyncName(Handle& handle) {
   const auto names = GetCandidateNames(handle, locks_.FindLinkState(*handle.claim));
-  std::optional<Directory> parent;
+  Result<Directory> parent = Fail(Status::kObjectPathNotFound);
   if (names.size() == 1)
     parent = co_await locator_.OpenCachedParent(*handle.tree, names.front().path);
   SystemResult<> synced = Fail(kStaleFileError);

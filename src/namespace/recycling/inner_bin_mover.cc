@@ -94,6 +94,7 @@ Task<Status> InnerBinMover::MoveBin() {
   const std::string path = GetClientPath(directory_.path);
   const auto page = co_await files_.ListPath(tree_, path, {.max_entry_count = 2});
   if (!page) co_return page.error();
+  if (page->entries.empty()) co_return Status::kSuccess;  // The expiry has just removed it.
   if (page->entries.size() != 1 || !IsRecycleBinName(page->entries.front().name))
     co_return Status::kDirectoryNotEmpty;
   const std::string bin_path = JoinPath(directory_.path, page->entries.front().name);

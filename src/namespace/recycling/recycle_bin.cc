@@ -342,6 +342,13 @@ Task<Status> RecycleBin::UseCopy(const Tree& tree, const proto::RecycleTarget& t
   co_return co_await RunRequest({MakeRecyclingTree(tree), target, directory, nullptr, use});
 }
 
+Task<records::ScopedLock> RecycleBin::LockBin(std::string_view bin_path) {
+  // No entry has this name.
+  const std::uint64_t path_hash = HashStoredPath(FoldName(bin_path));
+  return services_.transactions.locks.LockName(
+      records::MakeNameKey(0, path_hash, locking::NameHash{HashName("/bin", path_hash)}));
+}
+
 Task<Status> RecycleBin::MoveInnerBin(const Handle& handle, const Location& directory) {
   const TreePointer tree = MakeRecyclingTree(*handle.tree);
   const auto bin =
@@ -356,6 +363,7 @@ Task<Status> RecycleBin::MoveInnerBin(const Handle& handle, const Location& dire
         directory.path);
     co_return Status::kDirectoryNotEmpty;
   }
+  const records::ScopedLock lock = co_await LockBin(bin->path);
   InnerBinMover mover(services_.files, *this, directories_, *tree, *target, directory);
   const Status status = co_await mover.MoveBin();
   if (status != Status::kSuccess && status != Status::kDirectoryNotEmpty) {

@@ -60,6 +60,8 @@ class RecycleBin {
   // Precedes the deletion of a directory that is not empty. Succeeds if its only entry was an
   // inner bin, which InnerBinMover has removed. That shortens no file's period.
   Task<Status> MoveInnerBin(const Handle& handle, const Location& directory);
+  // Excludes MoveInnerBin, whose deletions another handle of that bin would delay.
+  Task<records::ScopedLock> LockBin(std::string_view bin_path);
 
   // Returns true if `path` is a bin or a part of one, so that its deletion is final.
   Task<Result<bool>> IsInBin(const Tree& tree, const std::string& path);

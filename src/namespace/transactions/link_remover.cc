@@ -206,7 +206,9 @@ Task<Status> LinkRemover::RemoveLink(Removal& removal, std::optional<Directory>&
   const std::vector<std::string>& paths = removal.paths;
   const bool is_recycled = removal.target.has_recycle();
   Result<bool> is_removed = false;
-  parent = co_await services_.transactions.locator.OpenCachedParent(*handle.tree, paths.front());
+  auto opened =
+      co_await services_.transactions.locator.OpenCachedParent(*handle.tree, paths.front());
+  if (opened) parent = *std::move(opened);
   // A bin gets no directory for a name that is gone already.
   if (parent && paths.size() == 1 && !is_recycled) {
     Location location{.path = paths.front(),
@@ -216,6 +218,10 @@ Task<Status> LinkRemover::RemoveLink(Removal& removal, std::optional<Directory>&
   }
   if (is_removed == false) {
     auto location = co_await FindEntry(handle, paths);
+    // An earlier attempt's unlink may still need the sync of that directory.
+    if (location == Fail(Status::kObjectNameNotFound) && !opened &&
+        IsTransientFailure(opened.error()))
+      co_return opened.error();
     if (!location) co_return location.error();
     is_removed =
         co_await (is_recycled ? RecycleEntry(removal, *location) : UnlinkEntry(handle, *location));

@@ -257,6 +257,23 @@ def test_directory_of_a_quota_can_be_deleted_after_the_bin_is_turned_off(root_si
     assert len(list(site.directory.glob("volume/#recycle/hanna-*/*/project/plan"))) == 1
 
 
+def test_quota_is_deleted_during_the_expiry_of_its_bin(root_site, exit_stack):
+    """Both remove the empty directories of that bin's users."""
+    site, session = enable_bin(root_site), root_site.sessions["hanna"]
+    path = mount_project(site, exit_stack)
+    remove_share_on_exit(site, exit_stack)
+    site.create_file("hanna", f"{path}/plan")
+    session.delete(site.share, f"{path}/plan")
+    bin_directory = site.directory / path / "#recycle"
+    for uid in range(30000, 30500):
+        (bin_directory / f"user-{uid}").mkdir()
+    site.cluster.run_cli("share", "refresh", site.share)
+    site.cluster.run_cli("share", "set", site.share, "--recycle-days", 2)
+    wait_until(lambda: len(os.listdir(bin_directory)) <= 500)
+    session.delete(site.share, path)
+    assert len(list(site.directory.glob("volume/#recycle/*/*/project/plan"))) == 1
+
+
 @pytest.mark.parametrize("outer_days, inner_days, deletes_through_inner, bin_directory", [
     (1, 365, False, "volume/cad"), (0, 365, False, "volume/cad"), (365, 1, False, "volume"),
     (365, 1, True, "volume/cad/project"), (7, 7, True, "volume/cad")])

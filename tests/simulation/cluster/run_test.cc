@@ -3,7 +3,6 @@
 #include <future>
 #include <set>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/clients.h"
@@ -51,7 +50,6 @@ Scenario CreateScenarioWithFencing(membership::FencingMethod fencing_method) {
   return scenario;
 }
 
-// An expected failure; see journal/bugs/failed-sync-ends-deletion-intent.md.
 TEST(PowerLossTest, DeletionSurvivesAFailedSyncAndAPowerLoss) {
   Simulation simulation;
   Cluster cluster(simulation, CreateScenarioWithFencing(membership::FencingMethod::kProcess));
@@ -82,7 +80,7 @@ TEST(PowerLossTest, DeletionSurvivesAFailedSyncAndAPowerLoss) {
   cluster.PowerOffAll();
   simulation.RunFor(30s);
   ASSERT_EQ(cluster.GetRunningDaemons().size(), 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(volume.FindInode(path)), "FindInode");
+  EXPECT_FALSE(volume.FindInode(path));
 }
 
 // The tests record faults without injecting them.

@@ -107,6 +107,18 @@ def queue_lock_in_compound(client):
     client.receive_frame()
 
 
+def reset_channels_in_drain(control, cluster, step, channels):
+    pid = cluster.get_node_status(1)["pid"]
+    control.signal_at_event(signal.SIGSTOP, f"handover.{step}")
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(cluster.run_cli, "--node", 0, "node", "drain", 1)
+        wait_until(lambda: is_process_stopped(pid))
+        for channel in channels:
+            channel.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            channel.close()
+        os.kill(pid, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("step", ["connections_frozen", "connections_detached"])
 @pytest.mark.parametrize("send_request", [
     lambda client: None, lambda client: queue_lock(client, client.open_file("file")),
@@ -122,17 +134,31 @@ def test_session_outlives_a_frozen_channel(
     file_id = survivor.open_file("file")
     assert survivor.lock_range(file_id) == Status.SUCCESS
     send_request(lost)
-    pid = cluster.get_node_status(1)["pid"]
-    control.signal_at_event(signal.SIGSTOP, f"handover.{step}")
-    with ThreadPoolExecutor(1) as executor:
-        executor.submit(cluster.run_cli, "--node", 0, "node", "drain", 1)
-        wait_until(lambda: is_process_stopped(pid))
-        lost.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        lost.close()
-        os.kill(pid, signal.SIGCONT)
+    reset_channels_in_drain(control, cluster, step, [lost])
     assert find_holder(cluster, address) == 0
     assert survivor.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
     wait_until(lambda: survivor.lock_range(file_id) == Status.SUCCESS)
+
+
+@pytest.mark.parametrize("step", ["connections_frozen", "connections_detached"])
+@pytest.mark.parametrize("lost_count", [2, 3])
+def test_lock_lasts_until_the_last_frozen_channel_is_lost(
+        control, start_cluster, connect_smb, connect_socket, lost_count, step):
+    cluster = start_cluster(2, arguments=["--set", "smb.multichannel=true"])
+    MovingAddress(cluster)
+    first, other = connect_smb(cluster, 1, ChannelClient), connect_smb(cluster, 0)
+    channels = [first, *(connect_socket(cluster, 1, ChannelClient) for _ in range(2))]
+    for channel in channels[1:]:
+        assert channel.bind_session(first, *get_credentials(cluster)) == Status.SUCCESS
+    file_id, other_file_id = first.open_file("file"), other.open_file("file")
+    assert first.lock_range(file_id) == Status.SUCCESS
+    for channel in channels[:lost_count]:
+        queue_lock_in_compound(channel)
+    reset_channels_in_drain(control, cluster, step, channels[:lost_count])
+    for survivor in channels[lost_count:]:
+        assert other.lock_range(other_file_id) == Status.LOCK_NOT_GRANTED
+        assert survivor.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
+    wait_until(lambda: other.lock_range(other_file_id) == Status.SUCCESS)
 
 
 @pytest.mark.parametrize("family", SUBNETS)

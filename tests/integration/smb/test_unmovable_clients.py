@@ -60,6 +60,13 @@ def test_stop_disconnects_only_the_client_of_a_deleted_share(fresh_cluster, conn
         reader.close_file(file_id)
 
 
+@pytest.mark.parametrize("command", ["drain", "ban"])
+def test_forced_command_exits_with_0_if_all_clients_move(fresh_cluster, connect_smb, command):
+    MovingAddress(fresh_cluster)
+    with keep_document_open(connect_smb(fresh_cluster, 1)):
+        fresh_cluster.run_cli("node", command, 1, "--force")
+
+
 def test_refused_address_has_no_warning_for_each_session(start_cluster, connect_smb):
     cluster = start_cluster(2)
     directory = cluster.share_directory.parent / "retired"
@@ -203,6 +210,7 @@ def test_restart_waits_for_a_share_mode_that_cannot_move(start_cluster, connect_
             wait_until(lambda: cluster.get_node_status(1)["state"] == "draining")
             restart.terminate()
             os.kill(cluster.get_node_status(1)["pid"], signal.SIGTERM)
+            time.sleep(1)  # A stop that did not wait would disconnect the client meanwhile.
             assert other.try_open("document") == Status.SHARING_VIOLATION
             assert client.close_file(file_id) == Status.SUCCESS
     with pytest.raises(ConnectionError):

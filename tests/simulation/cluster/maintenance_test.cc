@@ -24,7 +24,8 @@ class MaintenanceTest : public testing::Test {
   }
 
   // Returns a session at the source's address that has written the file `path`.
-  sessions::SessionPointer AddWriter(const std::string& path, bool is_transferable = false) {
+  sessions::SessionPointer AddWriter(const std::string& path, bool is_transferable = false,
+                                     locking::Access share = locking::Access::kAll) {
     MovedConnection& connection = connections_.emplace_back();
     connection.address = "192.0.2.1";
     connection.manager = &GetManager(kSource);
@@ -35,9 +36,11 @@ class MaintenanceTest : public testing::Test {
     connection.session_id = session->GetId();
     if (!is_transferable) GetDaemon(kSource).GetSockets().AddSocket(connection);
     std::ignore = simulation_.RunTask(session->GetTrees().Connect(kMaintainedTreeId, kShareName));
-    const auto opened = simulation_.RunTask(session->GetOpener().Open(
-        kMaintainedTreeId, path,
-        {.access = files::AccessMask::kWriteData, .disposition = files::Disposition::kOpenIf}));
+    const auto opened = simulation_.RunTask(
+        session->GetOpener().Open(kMaintainedTreeId, path,
+                                  {.access = files::AccessMask::kWriteData,
+                                   .share = share,
+                                   .disposition = files::Disposition::kOpenIf}));
     EXPECT_EQ(simulation_.RunTask(session->GetOperations().CallOnHandle(
                   opened.value().handle_id, &files::FileService::Write, 0, "data")),
               Status::kSuccess);
@@ -110,6 +113,30 @@ TEST_F(MaintenanceTest, StopWithoutSessionsOutlastsAnOutage) {
   EXPECT_TRUE(has_stopped_);
 }
 
+TEST_F(MaintenanceTest, LastStopInAnOutageDoesNotWaitForAShareMode) {
+  AddWriter("file", /*is_transferable=*/false, locking::Access::kRead);
+  for (const NodeId node : {kDestination, kThirdNode, kFourthNode})
+    GetDaemon(node).GetNode().PrepareToStop([] {});
+  simulation_.RunFor(10s);
+  const auto stall = simulation_.StallStorage([](const FileCall&) { return true; });
+  StopSource();
+  simulation_.RunFor(160s);  // The timeout and its extension take 150 s.
+  EXPECT_TRUE(has_stopped_);
+  simulation_.EndStall(stall);
+}
+
+TEST_F(MaintenanceTest, StopInAnOutageWaitsForAShareModeThatCanMoveLater) {
+  AddWriter("file", /*is_transferable=*/false, locking::Access::kRead);
+  const auto stall = simulation_.StallStorage([](const FileCall&) { return true; });
+  StopSource();
+  simulation_.RunFor(200s);
+  EXPECT_FALSE(has_stopped_);
+  simulation_.EndStall(stall);
+  simulation_.RunFor(20s);
+  EXPECT_TRUE(has_stopped_);
+  EXPECT_EQ(CountMovedSessions(), 1);
+}
+
 TEST_F(MaintenanceTest, DestinationOpensTheShareOnceForAllSessions) {
   constexpr int kSessionCount = 200;
   for (int index = 0; index < kSessionCount; ++index) AddWriter(fmt::to_string(index));
@@ -149,6 +176,21 @@ TEST_F(MaintenanceTest, RestartWaitsForTheBlockedConnection) {
   simulation_.RunFor(20s);
   EXPECT_TRUE(has_stopped_);
   EXPECT_EQ(CountMovedSessions(), 1);
+}
+
+TEST_F(MaintenanceTest, SignalEndsARestartsWaitForTheBlockedConnection) {
+  AddWriter("blocked");
+  connections_.back().has_request = true;
+  const SessionId id = AddWriter("idle")->GetId();
+  GetDaemon(kSource).GetNode().SetRestart(true);
+  StopSource();
+  simulation_.RunFor(100s);
+  ASSERT_FALSE(has_stopped_);
+  GetDaemon(kSource).GetNode().SetRestart(false);
+  simulation_.RunFor(29s);
+  EXPECT_TRUE(has_stopped_);
+  EXPECT_EQ(CountMovedSessions(), 1);
+  EXPECT_TRUE(GetManager(kDestination).FindSession(id));
 }
 
 TEST_F(MaintenanceTest, AddressGoesToANodeWithFreeConnections) {

@@ -262,6 +262,11 @@ std::size_t NodeDrainer::CountRemainingWork() const {
 }
 
 SessionPointer NodeDrainer::FindAwaitedSession() const {
+  // No session can outlast the last node's stop, although an outage keeps that out of the view.
+  const auto is_stopping = [this](Member member) {
+    return member == environment_.self || cluster_log::HasStopMode(view_, member.id);
+  };
+  if (std::ranges::all_of(view_.members, is_stopping)) return nullptr;
   const std::vector<SessionPointer> sessions = sessions_.ListSessions();
   const auto holder = std::ranges::find_if(
       sessions, [this](const SessionPointer& session) { return !CanClose(*session); });

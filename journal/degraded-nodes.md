@@ -27,4 +27,6 @@ A takeover from another node still needs its marker, and a persistent transactio
 | Votes of all peers | Quadratic, and needs agreement |
 | **The node probes three peers over the record link** | Chosen. Each answer says whether that peer has been prompt with another one for 3 s, so common slowness and a single slow link accuse nobody. It costs 24 small messages per second and node, at any size |
 
+On busy hosts no link stays prompt for 3 s, so a node whose fastest answer takes 0.4 s needs [less evidence](bugs/slow-node-among-busy-nodes.md) of its peers' health.
+
 A node that is only short of processor time looks healthy once it is idle. It returns, and relapses, which is why the probation doubles.

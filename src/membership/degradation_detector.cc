@@ -49,13 +49,19 @@ void DegradationDetector::HandleMessage(NodeId sender, const proto::LatencyProbe
     proto::LatencyProbe response = message;
     proto::LatencyProbe::Answer& answer = *response.mutable_answer();
     answer.set_is_prompt_with_others(IsPromptWithOthers(sender));
+    answer.set_has_prompt_answer(HasPromptAnswer(sender));
     answer.set_renewal_ns(previous_renewal_time_.count());
     return SendMessage(sender, std::move(response));
   }
   for (auto& [member, peer] : peers_) {
     if (member.id != sender) continue;
     peer.answered_probe_time = Time(Duration(message.send_time_ns()));
-    peer.is_late |= environment_.scheduler.GetTime() > peer.answered_probe_time + kMaxRoundTripTime;
+    const Time now = environment_.scheduler.GetTime();
+    const Duration round_trip_time = now - peer.answered_probe_time;
+    peer.is_late |= round_trip_time > kMaxRoundTripTime;
+    if (round_trip_time <= kMaxRoundTripTime) peer.prompt_answer_time = now;
+    peer.min_round_trip_time = std::min(peer.min_round_trip_time, round_trip_time);
+    peer.has_prompt_answer = message.answer().has_prompt_answer();
     peer.is_prompt_with_others = message.answer().is_prompt_with_others();
     peer.renewal_time = Duration(message.answer().renewal_ns());
   }
@@ -65,6 +71,13 @@ bool DegradationDetector::IsPromptWithOthers(NodeId excluded_id) const {
   return std::ranges::any_of(peers_, [excluded_id](const auto& entry) {
     return entry.first.id != excluded_id &&
            entry.second.prompt_period_count >= kMinPromptPeriodCount;
+  });
+}
+
+bool DegradationDetector::HasPromptAnswer(NodeId excluded_id) const {
+  const Time start_time = environment_.scheduler.GetTime() - kProbesPerPeriod * kProbeInterval;
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return entry.first.id != excluded_id && entry.second.prompt_answer_time >= start_time;
   });
 }
 
@@ -93,8 +106,10 @@ std::string_view DegradationDetector::JudgePeriod() const {
     return 2 * std::ranges::count_if(peers_, predicate, [](auto& entry) { return entry.second; }) >
            std::ssize(peers_);
   };
-  if (holds_for_most_peers(
-          [](const Peer& peer) { return peer.is_late && peer.is_prompt_with_others; })) {
+  if (holds_for_most_peers([](const Peer& peer) {
+        return (peer.is_late && peer.is_prompt_with_others) ||
+               (peer.min_round_trip_time > kSevereRoundTripTime && peer.has_prompt_answer);
+      })) {
     return kSlowMessagesCause;
   }
   if (renewal_time_ > kMaxRenewalTime && holds_for_most_peers([this](const Peer& peer) {
@@ -116,6 +131,7 @@ void DegradationDetector::EndPeriod() {
   for (auto& [member, peer] : peers_) {
     peer.prompt_period_count =
         std::exchange(peer.is_late, false) ? 0 : peer.prompt_period_count + 1;
+    peer.min_round_trip_time = Duration::max();
   }
   previous_renewal_time_ = std::exchange(renewal_time_, Duration::max());
   if (cause.empty()) {

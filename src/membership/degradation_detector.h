@@ -21,7 +21,8 @@ namespace godwit::membership {
 //
 // Time passes in *periods* of four probes. A period counts against this node if most of the probed
 // peers are late although they are prompt with others, or have much faster storage, or if most of
-// its own probers find the same of it.
+// its own probers find the same of it. On busy hosts no link is always prompt, so for a peer whose
+// every answer exceeds kSevereRoundTripTime, a single prompt answer from another suffices.
 class DegradationDetector {
  public:
   struct Handlers {
@@ -34,6 +35,7 @@ class DegradationDetector {
   static constexpr Duration kProbeInterval = 250ms;
   static constexpr int kProbesPerPeriod = 4;
   static constexpr Duration kMaxRoundTripTime = 40ms;
+  static constexpr Duration kSevereRoundTripTime = 10 * kMaxRoundTripTime;
   static constexpr Duration kMaxRenewalTime = 100ms;
   // The excess of bad over good periods that starts a degradation.
   static constexpr int kDegradationScore = 5;
@@ -53,14 +55,19 @@ class DegradationDetector {
   struct Peer {
     Time probe_time;  // Of the latest probe.
     Time answered_probe_time;
-    bool is_late = false;  // In this period.
+    Time prompt_answer_time = Time::min();  // Of the latest one.
+    // In this period.
+    bool is_late = false;
+    Duration min_round_trip_time = Duration::max();
     int prompt_period_count = 0;
     // From its latest answer.
     bool is_prompt_with_others = false;
+    bool has_prompt_answer = false;
     Duration renewal_time = Duration::max();
   };
 
   bool IsPromptWithOthers(NodeId excluded_id) const;
+  bool HasPromptAnswer(NodeId excluded_id) const;
   void SendMessage(NodeId recipient, proto::LatencyProbe message);
   void HandleTick();
   // Returns the empty string for a good period.

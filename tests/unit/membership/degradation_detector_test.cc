@@ -103,6 +103,22 @@ TEST_P(ClusterSizeTest, OnlyTheThrottledNodeIsDegraded) {
   EXPECT_THAT(ListDegradedNodes(), ElementsAre(1));
 }
 
+// As on busy hosts, every link has late answers.
+TEST_P(ClusterSizeTest, OnlyTheVerySlowNodeIsDegradedAmongBusyNodes) {
+  const auto draw_delay = [this](int, int) -> Duration {
+    return simulation.GetRandom().DrawBool(0.2) ? 100ms : 1ms;
+  };
+  get_delay = draw_delay;
+  StartNodes(GetParam());
+  RunFor(60s);
+  ASSERT_THAT(ListDegradedNodes(), IsEmpty());
+  get_delay = [&](int sender, int recipient) -> Duration {
+    return sender == 1 || recipient == 1 ? 1s : draw_delay(sender, recipient);
+  };
+  RunFor(9s);
+  EXPECT_THAT(ListDegradedNodes(), ElementsAre(1));
+}
+
 TEST_P(ClusterSizeTest, CommonSlownessAndOneSlowLinkDegradeNobody) {
   StartNodes(GetParam());
   get_delay = [](int sender, int recipient) { return sender + recipient == 1 ? 500ms : 1ms; };

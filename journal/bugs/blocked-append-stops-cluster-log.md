@@ -12,9 +12,12 @@ node's crash ended that: its locks were released after 5 s, and the member that 
 a view 2 s later, and so becomes the master. The log has one winner per index, so the blocked append is then void. A read of the log that has taken 5 s is repeated.
 The commands that change a mode fail at their `--timeout`.
 
+**Regression.** An independent test found that slow appends were replaced too. With 0.5 s per storage call on all nodes, the master changed every 35 s and a commit starved for 75 s instead of taking 40 s.
+A member now also waits eight times as long as its own reads of the log take. The append of a restore above 4 MiB, whose time depends on its size, replaces no master.
+
 **Cost.** On FUSE, the kernel keeps the log's directory locked during the blocked call. That node then reads no view, and is evicted about 11 s later like any member
 without storage. Its clients lose their locks, which they kept while the whole cluster waited.
 
-**Limit.** Nodes that share one mount share that lock, so no member can append. The former expected failure had one mount; the tests have one per node.
+**Limit.** Nodes that share one mount share that lock, so no member can append. A blocked append of a large restore still stops the log. The former expected failure had one mount; the tests have one per node.
 
-**Tests.** `tests/storage/test_blocked_master.py`, `MasterWhoseAppendStaysBlockedIsReplaced` and `BlockedReadOfTheLogIsRepeated`.
+**Tests.** `tests/storage/test_blocked_master.py`, `MasterWhoseAppendStaysBlockedIsReplaced`, `MasterIsNotReplacedIfTheStorageIsSlowForAllNodes` and `BlockedReadOfTheLogIsRepeated`.

@@ -17,6 +17,9 @@ namespace {
 // A working fence agent has usually succeeded by then, so a join does not overlap the failover.
 constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 
+// An append makes a few times as many storage calls as a read of the log.
+constexpr int kMaxAppendToReadRatio = 8;
+
 bool IsStop(const std::optional<ModeChange>& change) {
   return change && cluster_log::IsStopMode(change->mode, change->has_client_link == false);
 }
@@ -149,16 +152,22 @@ std::optional<View> Election::PlanMasterReplacement() {
   const proto::Heartbeat& heartbeat = detector_.GetPeers().at(master).message.heartbeat();
   const bool is_master_blocked =
       heartbeat.is_log_blocked() && heartbeat.has_lease() && !node_.is_log_blocked;
-  if (!is_master_blocked && std::ranges::none_of(view.evicted, [this](Member member) {
-        return fencer_.CanDeclareDead(member);
-      })) {
+  const bool is_declaration_due = std::ranges::any_of(
+      view.evicted, [this](Member member) { return fencer_.CanDeclareDead(member); });
+  if (!is_master_blocked && !is_declaration_due) {
     round_.replacement_wait_start.reset();
     return std::nullopt;
   }
   const Duration now = node_.running_clock.GetElapsed();
   if (!round_.replacement_wait_start) round_.replacement_wait_start = now;
   const auto rank = std::ranges::find(view.members, node_.self) - view.members.begin();
-  if (now - *round_.replacement_wait_start < kMasterTimeout + GetRankDelay(rank))
+  const Duration overdue_time =
+      now - *round_.replacement_wait_start - kMasterTimeout - GetRankDelay(rank);
+  if (overdue_time < Duration{}) return std::nullopt;
+  // If the storage is slow for all nodes, a replacement would void an append that is about to end.
+  const Duration max_state_age =
+      std::max(overdue_time / kMaxAppendToReadRatio, 2 * kRenewalInterval);
+  if (!is_declaration_due && log_follower_.GetStateTime() < node_.GetTime() - max_state_age)
     return std::nullopt;
   return BuildView({}, {});
 }

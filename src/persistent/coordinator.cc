@@ -25,6 +25,8 @@ constexpr std::size_t kGroupSize = std::size_t{32} << 10;
 constexpr std::uint64_t kLogEntryOverhead = 4096;
 
 constexpr int kMaxAppendAttemptCount = 25;
+// Each master can need longer for a larger one than the others wait before they replace it.
+constexpr std::size_t kMaxMonitoredRestoreSize = std::size_t{4} << 20;
 
 constexpr std::size_t kMaxForgottenOutcomeCount = 10'000;
 
@@ -299,8 +301,10 @@ void Coordinator::CheckStepTimeout() {
 // effect, so after one, only a success or a conflict ends the retries.
 Task<LogResult<>> Coordinator::AppendGroup(const Group& group) {
   bool is_outcome_unknown = false;
+  Storage& storage =
+      group.restored_mutations.size() > kMaxMonitoredRestoreSize ? storage_ : append_storage_;
   for (int attempt = 1;; ++attempt) {
-    auto appended = co_await append_storage_.Run([&](FileSystem& file_system) {
+    auto appended = co_await storage.Run([&](FileSystem& file_system) {
       const cluster_log::LogIndex index = group.batch.position().index();
       return CheckRollbackReports(file_system, cluster_directory_, index).and_then([&] {
         // Concatenated Protocol Buffers parse as one merged message.

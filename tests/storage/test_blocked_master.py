@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -42,6 +44,22 @@ def test_commit_ends_beside_a_blocked_batch(cluster, storages, connect):
         cluster.run_cli("--node", node_ids[0], "user", "add", "alice", input="password", timeout=55)
         for node_id in node_ids:
             connect(cluster, node_id, user="alice", password="password")
+
+
+def test_slow_append_of_a_large_restore_replaces_no_master(cluster, storages, connect, tmp_path):
+    """The next master would need as long, and so the restore would never end."""
+    session = connect(cluster)
+    for index in range(6):
+        session.commit("test", put={bytes([index]): bytes(10**6)})
+    cluster.run_cli("db", "backup", tmp_path / "backup")
+    master_id = cluster.get_status()["recovery_master"]
+    with ThreadPoolExecutor(1) as executor:
+        with storages[master_id].add_rule("write", path="*cluster/temporary*", block=True) as rule:
+            restore = executor.submit(cluster.run_cli, "db", "restore", tmp_path / "backup")
+            rule.wait_until_blocked()
+            time.sleep(9)
+        restore.result()
+    assert cluster.get_status()["recovery_master"] == master_id
 
 
 def test_drain_times_out_if_no_member_can_append(start_slow_cluster):

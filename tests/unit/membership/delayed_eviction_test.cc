@@ -68,6 +68,17 @@ TEST_F(DelayedEvictionTest, MasterWhoseAppendStaysBlockedIsReplaced) {
   ExpectNoEvictionAfter(stall);
 }
 
+TEST_F(DelayedEvictionTest, MasterIsNotReplacedIfTheStorageIsSlowForAllNodes) {
+  cluster_.SetStorageLatency(600ms, 600ms);
+  cluster_.RunFor(5s);
+  // As the record loop does while it appends a batch.
+  cluster_.GetDaemon(0).membership->SetLogBlocked(true);
+  cluster_.RunFor(6s);
+  cluster_.GetDaemon(0).membership->SetLogBlocked(false);
+  cluster_.RunFor(30s);
+  EXPECT_EQ(cluster_.latest_view, view_);
+}
+
 TEST_F(DelayedEvictionTest, BlockedReadOfTheLogIsRepeated) {
   bool has_blocked = false;
   cluster_.StallStorage([&](const FileCall& call) {

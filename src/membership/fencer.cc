@@ -339,7 +339,8 @@ Task<Result<void, std::string>> Fencer::RunAgentAction(AgentAction action, Membe
                         completion.NotifyAll();
                       });
   co_await completion.Wait();
-  if (!result && action == AgentAction::kFence && node_.GetTime() >= deadline &&
+  // The backup keeps the configured timeout, so that it soon repeats an agent that hangs.
+  if (!result && action == AgentAction::kFence && node_.GetTime() >= deadline && node_.IsMaster() &&
       timeout_factor == agent_timeout_factor_) {
     agent_timeout_factor_ = std::min(2 * timeout_factor, kMaxAgentTimeoutFactor);
   }

@@ -33,6 +33,17 @@ def is_process_running(pid):
         return False
 
 
+def test_agent_that_exceeds_its_timeout_succeeds_with_more_time(start_cluster, connect):
+    cluster = start_cluster(arguments=make_set_arguments(
+        "cluster.fencing=command", 'cluster.fence_agent=["/bin/sleep", "1.5"]',
+        "cluster.fence_agent_timeout_ms=1000", "2:testing.host_id=other"))
+    open_file(connect(cluster, 2), "file").lock(0, 1)
+    waiter = open_file(connect(cluster, 0), "file").lock_async(0, 1)
+    assert waiter.wait_until_queued(10)
+    cluster.pause_node(2)
+    waiter.result(30)
+
+
 def test_masters_failure_during_a_slow_fence_does_not_postpone_the_release(start_cluster, connect):
     check_release_during_slow_fence(start_cluster, connect, 1, RELEASE_TIMEOUT - 7)
 

@@ -81,6 +81,21 @@ TEST(FencingTest, AgentThatExceedsItsTimeoutGetsMoreTime) {
   }
 }
 
+TEST(FencingTest, HangingAgentIsRepeatedWithinTheConfiguredTimeout) {
+  TestCluster cluster(3, kCommand);
+  cluster.StartAllNodes();
+  bool is_agent_working = false;
+  cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+    if (is_agent_working) return completion({});
+    cluster.Schedule(cluster.agent_timeout,
+                     std::bind_front(std::move(completion), Fail(std::string("timed out"))));
+  };
+  cluster.PowerOffNode(2);
+  cluster.RunFor(90s);
+  is_agent_working = true;
+  EXPECT_TRUE(cluster.WaitForMembers({0, 1}, 12s));
+}
+
 TEST(FencingTest, BlockedCounterFileDelaysAFencedNodeByOneLease) {
   TestCluster cluster(3, kCommand);
   bool is_agent_working = false;

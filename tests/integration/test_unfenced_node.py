@@ -89,9 +89,11 @@ def test_requests_that_may_not_wait_are_answered(
     exit_stack.callback(cluster.resume_node, 2)
     wait_until(lambda: cluster.get_node_status(2)["state"] == "fencing")
     requests = [handle.lock_async(0, 1, timeout=0) for handle in handles]
+    wait_until(lambda: all(request.done() for request in requests), 15, "the answers")
     for request in requests:
         with pytest.raises(godwit.LockNotGranted):  # Its master can know the lock.
-            request.result(30)
+            request.result()
+    client.socket.settimeout(15)
     assert client.open_instance("disk", os.urandom(16)).status == Status.SUCCESS
 
 

@@ -299,4 +299,4 @@ def test_close_behind_a_waiting_request_ends_its_lease(holder, other, path, info
     for client in file_ids:
         client.socket.settimeout(60)
         assert [client.receive_final_response().status for _ in range(2)] == [Status.SUCCESS] * 2
-    assert time.monotonic() - start_time < 25  # A break expires after 35 s.
+    assert time.monotonic() - start_time < 15  # A break expires after 35 s.

@@ -14,3 +14,15 @@ A reviewer who had not written a fix checked whether each test that it changed i
 | The independent check's holder, which closes its exclusive handle for a stop | Necessary. `check_stops` still has a rule only for locks, not for share modes |
 | The three new cases of `tcp_repair_test` | Two fail with the earlier `tcp_repair.cc`. `OutputWhoseAcknowledgementIsLostArrivesOnce` passes, because it guards against a side effect of the fix |
 | `test_session_outlives_a_frozen_channel` | Its eight cases with a compound or a detached socket fail if `IsSpareChannel` returns false |
+
+## Waits, directory leases and the master's replacement
+
+| Test | Verdict |
+|---|---|
+| `test_break_is_in_time_beside_a_failed_link` | The old one was wrong: its order causes no break even without a fault. The new one was weaker, now restored: it allowed 3.7 s instead of 1.5 s, counted breaks from before the fault, and no longer dropped heartbeats |
+| `test_ended_session_keeps_its_lock_until_its_write_has_landed` | The old one was wrong: the next holder could have read a journal before the write landed |
+| `test_blocked_master.py`, with one mount per node | Stricter. `test_drain_times_out_if_no_member_can_append` keeps the old assertion on a shared mount |
+| Two cases of `DelayedEvictionTest` that stall for 5 s | As strict. They still demand an unchanged view, so no replacement can pass them |
+| The simulator's `CachingClient`, which repeats a lock after `kRetry` | Weaker as first changed: it accepted that error at any time, not only beside a failing fence |
+| The slow agent and the throttled node, in simulated time | Weaker, now restored for the agent by `test_agent_that_exceeds_its_timeout_succeeds_with_more_time`. The throttled node's old test passed once more with real processes, but depends on the host's speed |
+| `test_close_behind_a_waiting_request_ends_its_lease` and `test_requests_that_may_not_wait_are_answered` | Weaker, now restored: they allowed 25 and 30 s instead of 15 s |

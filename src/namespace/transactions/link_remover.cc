@@ -208,7 +208,7 @@ Task<Status> LinkRemover::RemoveLink(Removal& removal, std::optional<Directory>&
   Result<bool> is_removed = false;
   auto opened =
       co_await services_.transactions.locator.OpenCachedParent(*handle.tree, paths.front());
-  if (opened) parent = *std::move(opened);
+  if (opened) parent = std::move(*opened);
   // A bin gets no directory for a name that is gone already.
   if (parent && paths.size() == 1 && !is_recycled) {
     Location location{.path = paths.front(),

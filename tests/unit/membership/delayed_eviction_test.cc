@@ -69,7 +69,7 @@ TEST_F(DelayedEvictionTest, MasterWhoseAppendStaysBlockedIsReplaced) {
 }
 
 TEST_F(DelayedEvictionTest, MasterIsNotReplacedIfTheStorageIsSlowForAllNodes) {
-  cluster_.SetStorageLatency(600ms, 600ms);
+  cluster_.SetStorageLatency(250ms, 250ms);
   cluster_.RunFor(5s);
   // As the record loop does while it appends a batch.
   cluster_.GetDaemon(0).membership->SetLogBlocked(true);

@@ -28,4 +28,4 @@ message for a program. Nor can a node keep the lock of a client without a ticket
 **Tests.** `test_lost_lock_is_reported_after_another_holder`, `test_lost_lock_of_a_shared_file_fails_its_descriptor`, and
 `test_only_writer_keeps_its_writes_and_locks` in tests/kernel.
 
-**Expected failure.** `test_lock_outlasts_the_last_ticket`.
+**Expected failures.** `test_lock_outlasts_the_last_ticket`, and `test_lock_without_another_holder_stays_usable` for the cost.

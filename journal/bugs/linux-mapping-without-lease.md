@@ -18,4 +18,4 @@ gets no read caching while the file has a lock, or for 30 s after 16 breaks in q
 
 **Tests.** `test_each_change_after_a_read_breaks_a_lease_without_caching`, and `test_mapping_without_a_lease_replaces_no_saved_data` in tests/kernel.
 
-**Expected failure.** `test_dirty_mapping_without_a_lease_replaces_no_save`.
+**Expected failures.** `test_dirty_mapping_without_a_lease_replaces_no_save`, `test_mapping_of_a_locked_file_replaces_no_save`.

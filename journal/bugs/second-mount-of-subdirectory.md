@@ -28,4 +28,4 @@ decision, because Linux would have given one file system one device.
 Recognizing the volume's ID attribute when a client enters its directory through the other mount would need no search. It was not built: it comes too late for open files and cached entries, and a copy has
 that attribute too.
 
-The tests are `test_nested_mount_of_another_capacity_has_the_same_locks` and `test_a_nested_volume_needs_an_explicit_id_beside_a_mount_that_cannot_be_searched`.
+The tests are `test_nested_mount_of_another_capacity_has_the_same_locks`, `test_nested_export_of_a_large_nfs_mount_needs_no_explicit_id` and `test_a_nested_volume_needs_an_explicit_id_beside_a_mount_that_cannot_be_searched`.

@@ -122,7 +122,7 @@ class FileService {
   // Returns the byte count, which is below `buffer.size()` only at the end of the file. Fails
   // with kEndOfFile if `buffer` is not empty and there is no byte at `offset`.
   Task<Result<std::size_t>> Read(Handle& handle, std::uint64_t offset, std::span<char> buffer);
-  // Returns true if `data` has a zero where the file has another byte. It needs write access only.
+  // Returns true if `data` differs from the file only by its zeros. It needs write access only.
   Task<Result<bool>> WouldZeroData(Handle& handle, std::uint64_t offset, std::string_view data);
   // A handle with kAppendData but not kWriteData can pass kEndOfFileOffset. Its write fails with
   // kAccessDenied if it would change an existing byte.

@@ -179,6 +179,10 @@ bool LockService::HasAbsentNode() const { return router_.HasAbsentNode(); }
 
 bool LockService::HasEvictedNode() const { return router_.HasEvictedNode(); }
 
+bool LockService::CanUseRelease05Formats() const {
+  return router_.GetView().cluster_version >= cluster_log::kRelease05Version;
+}
+
 bool LockService::IsFenceLate() const { return router_.IsFenceLate(); }
 
 Task<Status> LockService::ProbeOpen(RecordKey key, OpenRequest request) {

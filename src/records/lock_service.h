@@ -185,6 +185,7 @@ class LockService {
   bool HasEvictedNode() const;
   bool HasAbsentNode() const;  // Also true before the eviction.
   bool IsFenceLate() const;    // Only true once the evicted nodes' leases have ended.
+  bool CanUseRelease05Formats() const;
   // For Interruption::abandoned_tasks. Requires: SetOrphanRemover was called.
   TaskScope& GetBackgroundTasks();
   ClaimMover& GetClaimMover() { return mover_; }

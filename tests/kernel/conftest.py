@@ -8,7 +8,7 @@ import pytest
 
 import guest as guest_module
 from ceph_storage import CephStorage
-from guest import HOST_ADDRESS, Guest, enter_guest_network, prepare_guest_files
+from guest import HOST_ADDRESS, KERNEL_DIRECTORY, Guest, enter_guest_network, prepare_guest_files
 from guest_cluster import GuestCluster
 
 
@@ -21,11 +21,17 @@ def guest_files():
     prepare_guest_files()
 
 
+@pytest.fixture(scope="session")
+def linux_6_12_directory(guest_files):
+    """Its scope makes the download precede `guest_network`, which has no route to the mirror."""
+    directory = KERNEL_DIRECTORY.with_name("kernel-6.12")
+    prepare_guest_files(directory, "linux-image-6.12-amd64")
+    return directory
+
+
 @pytest.fixture
-def linux_6_12(guest_files, monkeypatch):
-    monkeypatch.setattr(guest_module, "KERNEL_DIRECTORY",
-                        guest_module.KERNEL_DIRECTORY.with_name("kernel-6.12"))
-    guest_module.prepare_guest_files("linux-image-6.12-amd64")
+def linux_6_12(linux_6_12_directory, monkeypatch):
+    monkeypatch.setattr(guest_module, "KERNEL_DIRECTORY", linux_6_12_directory)
 
 
 @pytest.fixture(autouse=True)

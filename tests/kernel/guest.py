@@ -22,9 +22,8 @@ BOOT_TIMEOUT = 180
 COMMAND_TIMEOUT = 120
 
 
-def prepare_guest_files(*arguments):
-    subprocess.run([Path(__file__).with_name("prepare-guest"), KERNEL_DIRECTORY, *arguments],
-                   check=True)
+def prepare_guest_files(directory=KERNEL_DIRECTORY, package="linux-image-amd64"):
+    subprocess.run([Path(__file__).with_name("prepare-guest"), directory, package], check=True)
 
 
 @contextlib.contextmanager

@@ -4,12 +4,15 @@ import tempfile
 import time
 from pathlib import Path
 
+import pytest
+
 from domain.controller import SERVER, DomainController
 from domain.member_cluster import MemberCluster
 from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from mounts import mount_file_system, mount_smb
 from smb.samba_programs import get_smb_address
+from test_unprotected_requests import run_mapping_beside_saves
 
 pytestmark = known_issue
 
@@ -58,6 +61,24 @@ while not os.path.exists("/mnt/smb/changed"):
     time.sleep(0.2)
 mapping.flush()
 END"""
+APPEND_SCRIPT = """python3 - <<'END'
+import os
+for _ in range(5):
+    os.stat("/mnt/0/log")
+    with open("/mnt/1/log", "ab") as log:
+        log.write(b"new")
+    with open("/mnt/0/log", "r+b", 0) as log:
+        print(log.read().count(0))
+END"""
+SYNCHRONOUS_WRITE_SCRIPT = """python3 - <<'END'
+import os
+descriptor = os.open("/mnt/smb/file", os.O_WRONLY | {open_flags})
+try:
+    os.pwritev(descriptor, [b"new"], 4, {write_flags})
+except OSError:
+    print("error")
+END
+umount /mnt/smb"""
 TICKET_LIFETIME = 30
 
 
@@ -71,6 +92,30 @@ def test_linux_6_12_loses_no_update_under_a_lock(linux_6_12, start_guests, start
     assert counter.wait() == 0 or "Input/output error" in counter.get_output()
     with expect_failure():
         assert counter.get_output() == f"{INCREMENT_COUNT}\n"
+
+
+def test_linux_6_12_writer_reads_no_zeros_after_an_append(linux_6_12, start_guests, start_cluster):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    (cluster.share_directory / "log").write_bytes(b"old")
+    for index in range(2):
+        mount_smb(guest, cluster, 0, f"/mnt/{index}", ["hard"])
+    zero_counts = guest.run(APPEND_SCRIPT).split()
+    with expect_failure():
+        assert zero_counts == ["0"] * 5
+
+
+@pytest.mark.parametrize("open_flags, write_flags", [("os.O_SYNC", "0"), ("0", "os.RWF_SYNC")])
+def test_linux_6_12_synchronous_write_succeeds_and_keeps_its_page(
+        linux_6_12, start_guests, start_cluster, open_flags, write_flags):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    (cluster.share_directory / "file").write_bytes(b"old old old")
+    mount_smb(guest, cluster, options=["hard"])
+    output = guest.run(
+        SYNCHRONOUS_WRITE_SCRIPT.format(open_flags=open_flags, write_flags=write_flags))
+    with expect_failure():
+        assert (output, (cluster.share_directory / "file").read_bytes()) == ("", b"old new old")
 
 
 def test_listing_is_complete_or_fails_after_a_crash(start_guests, start_cluster):
@@ -123,6 +168,14 @@ def test_dirty_mapping_without_a_lease_replaces_no_save(start_guests, start_clus
     assert writer.wait() == 0
     with expect_failure():
         assert (cluster.share_directory / "file").read_text() == "saved5678X"
+
+
+def test_mapping_of_a_locked_file_replaces_no_save(start_guests, start_cluster, connect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    content = run_mapping_beside_saves(guest, cluster, connect(cluster), has_lock=True)
+    with expect_failure():
+        assert content == "saved5678X"
 
 
 def test_lock_outlasts_the_last_ticket(start_guests, connect, exit_stack, monkeypatch):

@@ -1,10 +1,15 @@
 """A program of the kernel's SMB client continues after a crash of all nodes."""
 
+import contextlib
+
 import godwit
 import pytest
 
 from local_cluster import wait_until
 from mounts import mount_smb
+from smb.leasing_client import LeasingClient
+from smb.raw_client import Status
+from smb.samba_programs import get_credentials, get_smb_address
 
 # Each file has a write on the storage, a cached one and a lock, which the client grants itself
 # unless another client has the file open.
@@ -32,6 +37,17 @@ for descriptor in descriptors:
     os.write(descriptor, b"later")
     os.fsync(descriptor)
 print("continued", flush=True)
+time.sleep(600)
+END"""
+# The client sends its locks and its cached writes concurrently, so there are several files.
+LOCKER_SCRIPT = """python3 - <<'END'
+import fcntl, os, time
+writers = [os.open(f"/mnt/smb/{{name}}", os.O_RDWR | os.O_CREAT) for name in {names}]
+for descriptor in [*writers, os.open("/mnt/smb/lock", os.O_RDONLY)]:
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+for descriptor in writers:
+    os.write(descriptor, b"cached")
+print("written", flush=True)
 time.sleep(600)
 END"""
 # Prints the number of write requests for 100 writes.
@@ -73,6 +89,30 @@ def test_only_writer_keeps_its_writes_and_locks(start_guests, start_cluster, con
             with pytest.raises(godwit.Error) as refusal:
                 handle.lock(100, 1, exclusive=True, timeout=0)
             assert refusal.value.status == godwit.Status.LOCK_NOT_GRANTED, name
+
+
+def test_locker_keeps_its_writes_and_locks_after_a_caching_reader(
+        start_guests, start_cluster, connect):
+    names = ["first", "second", "third"]
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    (cluster.share_directory / "lock").write_text("data")
+    mount_smb(guest, cluster, options=["hard"])
+    locker = guest.start(LOCKER_SCRIPT.format(names=names))
+    wait_until(lambda: "written" in locker.get_output(), 60)
+    guest.set_link_state("down")
+    crash_cluster(cluster)
+    with contextlib.closing(LeasingClient(get_smb_address(cluster))) as reader:
+        assert reader.log_on(*get_credentials(cluster)) == reader.connect_tree() == Status.SUCCESS
+        for name in names:
+            assert reader.close_file(reader.open_leased(name, access="r").file_id) == Status.SUCCESS
+    guest.set_link_state("up")
+    guest.run("until stat -f /mnt/smb; do sleep 0.2; done; sleep 5; sync")
+    assert [(cluster.share_directory / name).read_text() for name in names] == ["cached"] * 3
+    for name in [*names, "lock"]:
+        with connect(cluster).open("data", name, "r", "rwd") as handle:
+            with pytest.raises(godwit.Error, match="LOCK_NOT_GRANTED"):
+                handle.lock(0, 1, exclusive=True, timeout=0)
 
 
 def test_open_on_a_later_connection_gets_write_caching(start_guests, start_cluster):

@@ -24,6 +24,25 @@ def test_saves_are_visible_through_another_node_on_nfs(start_guests, start_guest
     assert server.run("cat /srv/export/data/document") == "version 3"
 
 
+def test_nested_export_of_a_large_nfs_mount_needs_no_explicit_id(
+        start_guests, start_guest_cluster, connect):
+    server, guest = start_guests(2)
+    server.run("""
+        mkdir -p /srv/export/data/hr
+        cd /srv/export/data
+        seq 2100 | xargs touch  # More entries than a node searches.
+        truncate -s 40M /srv/image
+        mkfs.ext4 -q /srv/image
+        modprobe loop
+        mount -o loop /srv/image hr
+        touch hr/file
+    """)
+    start_nfs_server(server)
+    server.run("exportfs -i -o rw,sync,no_root_squash,fsid=7 '*:/srv/export/data/hr'")
+    mount_nfs(guest, server, options=["lookupcache=none"])
+    assert "file" in connect(start_guest_cluster([guest])).listdir("data", "hr")
+
+
 def test_saves_are_visible_through_another_node_on_cephfs(
         start_guests, start_guest_cluster, ceph, connect):
     guests = start_guests(2)

@@ -34,26 +34,44 @@ def sync_file(index):
 for index in range(4):
     threading.Thread(target=sync_file, args=(index,)).start()
 END"""
+APPEND_SCRIPT = """python3 - <<'END'
+import contextlib, os
+for _ in range(2):
+    descriptor = os.open("/mnt/smb/log", os.O_WRONLY | os.O_APPEND | os.O_DSYNC)
+    for _ in range(3):
+        with contextlib.suppress(OSError):
+            os.write(descriptor, b"new,")
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+END
+umount /mnt/smb"""
 RESET_COUNT = 100
 
 
-def test_mapping_without_a_lease_replaces_no_saved_data(start_guests, start_cluster, connect):
-    [guest] = start_guests(1)
-    cluster = start_cluster(1)
-    (cluster.share_directory / "file").write_text("0123456789")
+def run_mapping_beside_saves(guest, cluster, session, has_lock):
+    """Returns the mapped bytes on the storage. With `has_lock`, the saver locks another page."""
+    (cluster.share_directory / "file").write_text("0123456789".ljust(8192 if has_lock else 10))
     mount_smb(guest, cluster, options=["hard"])
-    session = connect(cluster)
     with session.open("data", "file", "rw", "rwd") as handle:
         writer = guest.start(MAPPING_SCRIPT)
         wait_until(lambda: "mapped" in writer.get_output(), 60)
         handle.write(0, b"first")  # It breaks the lease.
+        if has_lock:
+            handle.lock(4096, 1)
         time.sleep(2)
         session.mkdir("data", "broken")
         wait_until(lambda: "first" in writer.get_output(), 60)
         handle.write(0, b"saved")
     session.mkdir("data", "changed")
     assert writer.wait() == 0
-    assert (cluster.share_directory / "file").read_text() == "saved5678X"
+    return (cluster.share_directory / "file").read_text().rstrip()
+
+
+def test_mapping_without_a_lease_replaces_no_saved_data(start_guests, start_cluster, connect):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    content = run_mapping_beside_saves(guest, cluster, connect(cluster), has_lock=False)
+    assert content == "saved5678X"
 
 
 def test_sync_during_a_reconnection_keeps_its_descriptor(linux_6_12, start_guests, start_cluster,
@@ -89,3 +107,13 @@ def test_linux_6_12_synchronous_write_keeps_its_page(linux_6_12, start_guests, s
     for index, (offset, length) in enumerate(writes):
         expected = (b"o" * offset + b"n" * length).ljust(100000, b"o")
         assert (cluster.share_directory / str(index)).read_bytes() == expected, (offset, length)
+
+
+def test_linux_6_12_synchronous_append_after_an_error_keeps_its_page(
+        linux_6_12, start_guests, start_cluster):
+    [guest] = start_guests(1)
+    cluster = start_cluster(1)
+    (cluster.share_directory / "log").write_bytes(b"old,")
+    mount_smb(guest, cluster, options=["hard"])
+    guest.run(APPEND_SCRIPT)
+    assert (cluster.share_directory / "log").read_bytes() == b"old," + b"new," * 6

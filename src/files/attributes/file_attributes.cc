@@ -141,7 +141,7 @@ Task<Status> FileAttributes::SetAttributes(Handle& handle, AttributeUpdate updat
   }
   const HandleTable::Call call(handles_, handle);
   Result<records::ScopedLock> lock;
-  const bool updates_owners = update.modification_time && !handle.has_checked_cache_owners;
+  const bool updates_owners = update.modification_time && CacheOwners::MayHaveOwners(handle);
   if (ChangesStoredAttributes(update) || updates_owners ||
       (update.modification_time && handle.identity.birth_time == WallTime{}))
     lock = co_await AwaitInterruptibly(locks_.LockName(GetAttributeLockKey(GetFileKey(handle))));

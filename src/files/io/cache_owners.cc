@@ -81,6 +81,12 @@ std::optional<records::LeaseKey> FindLeaseKey(const Handle& handle) {
   return lease ? lease->key : std::nullopt;
 }
 
+// Also true for a handle that is older than its lease's entry, and after the period's end.
+bool HasChangePeriods(const Handle& handle) {
+  const records::LeaseEntry* lease = handle.claim->lease;
+  return lease != nullptr && lease->change_period_end != Time::min();
+}
+
 }  // namespace
 
 template <typename Job>
@@ -158,6 +164,7 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
   std::uint32_t grant_id = kInvalidGrantId;
   const bool has_owners = !handle.has_checked_cache_owners;
   if (!has_owners && !is_caching) co_return kInvalidGrantId;
+  const bool can_store_period = locks_.CanUseRelease05Formats();
   // Until its first change, an owner has the file's state, which reveals a direct change.
   const auto add_owner = [&](FileSystem& file_system, Descriptor file) {
     // The open has just read it. Only other owners could be harmed by an outdated state.
@@ -173,7 +180,7 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
         const bool has_truncated = has_changed && previous->size_or_deadline == 0;
         grant_id = owners.AddOwner(key, is_caching, seed);
         if (!has_changed) owners.MarkClosed(key, metadata);
-        if (has_truncated) {
+        if (has_truncated && can_store_period) {
           owners.RecordTime(metadata);
           owners.StartChangePeriod(key, metadata.change_time, /*keeps_time=*/true);
         }
@@ -184,6 +191,9 @@ Task<std::uint32_t> CacheOwners::AddOwner(Handle& handle, const records::LeaseRe
   handle.has_checked_cache_owners = false;
   // Without owners, nobody else updates the attribute: no other client has the file open.
   Status status = co_await RunUpdate(handle, /*is_exclusive=*/!has_owners, add_owner);
+  // The entry can be new, so the next change through any handle of the lease must update it.
+  if (const records::HandleClaim* sibling = leases.FindHandle(*request.key))
+    sibling->lease->change_period_end = scheduler_.GetTime();
   if (status == Status::kSuccess && is_caching && needs_sync) {
     const HandleTable::Call call(handles_, handle);
     status = co_await descriptors_.SyncWrites(handle, /*is_forced=*/true);
@@ -226,27 +236,44 @@ Task<bool> CacheOwners::HasPreparedAttributes(Handle& handle) {
       });
 }
 
-bool CacheOwners::IsChangePrepared(const Handle& handle) const {
-  const records::LeaseEntry* lease = handle.claim->lease;
-  return handle.has_prepared_attributes &&
-         (handle.has_checked_cache_owners ||
-          (lease != nullptr && scheduler_.GetTime() < lease->change_period_end));
+bool CacheOwners::MayHaveOwners(const Handle& handle) {
+  return !handle.has_checked_cache_owners || HasChangePeriods(handle);
 }
 
-bool CacheOwners::HasExceededChangePeriod(const Handle& handle) const {
-  const records::LeaseEntry* lease = handle.claim->lease;
-  return !handle.has_checked_cache_owners && lease != nullptr &&
-         lease->change_period_end != Time::min() &&
-         scheduler_.GetTime() > lease->change_period_end + kChangePeriodSlack / 2;
+bool CacheOwners::IsChangePrepared(const Handle& handle) const {
+  return handle.has_prepared_attributes &&
+         (HasChangePeriods(handle) ? scheduler_.GetTime() < handle.claim->lease->change_period_end
+                                   : handle.has_checked_cache_owners);
+}
+
+bool CacheOwners::MustRecordTime(const Handle& handle, bool is_applied) const {
+  return !handle.stream && HasChangePeriods(handle) &&
+         (!is_applied ||
+          scheduler_.GetTime() > handle.claim->lease->change_period_end + kChangePeriodSlack / 2);
+}
+
+Task<> CacheOwners::RecordTime(Handle& handle) {
+  const auto key = GetGuid(FindLeaseKey(handle));
+  if (!key) co_return;
+  const auto record_time = [&key](FileSystem& file_system, Descriptor file) {
+    return file_system.GetMetadata(file).and_then([&](const FileMetadata& metadata) {
+      return UpdateList(file_system, file, [&](CacheOwnerList& owners) {
+        const CacheOwner* owner = owners.FindOwner(*key);
+        if (owner != nullptr && owner->state == CacheOwner::State::kCaching)
+          owners.RecordTime(metadata);
+      });
+    });
+  };
+  std::ignore = co_await RunUpdate(handle, /*is_exclusive=*/false, record_time);
 }
 
 Task<Status> CacheOwners::PrepareChange(Handle& handle) {
   const HandleTable::Call call(handles_, handle);
   // Of the writers that have opened a file before its first change, only one has to store anything.
-  if (handle.has_checked_cache_owners && HasAny(handle.share, locking::Access::kWrite) &&
+  if (!MayHaveOwners(handle) && HasAny(handle.share, locking::Access::kWrite) &&
       co_await HasPreparedAttributes(handle)) {
     handle.has_prepared_attributes = true;
-    if (handle.has_checked_cache_owners) co_return Status::kSuccess;
+    if (!MayHaveOwners(handle)) co_return Status::kSuccess;
   }
   co_return co_await RunLocked(handle, /*is_exclusive=*/false, [&](const CachedDescriptor& entry) {
     return StoreChange(handle, entry);
@@ -262,17 +289,18 @@ Task<Status> CacheOwners::StoreChange(Handle& handle, const CachedDescriptor& en
   StorageClock clock = clocks_[handle.tree->options.file_system_id];
   const bool needs_offset =
       !handle.tree->root->mount.info.is_local && start_time > clock.expiry_time;
+  const bool can_store_period = locks_.CanUseRelease05Formats();
   bool is_owner = false;
   SystemResult<bool> needs_sync = false;
   const auto record_change = [&, keeps_time = handle.fixed_modification_time !=
                                               nullptr](CacheOwnerList& owners) {
     owners.RecordChange(key);
     const CacheOwner* owner = key ? owners.FindOwner(*key) : nullptr;
-    is_owner = owner != nullptr && owner->state == CacheOwner::State::kCaching;
+    is_owner = can_store_period && owner != nullptr && owner->state == CacheOwner::State::kCaching;
     if (is_owner) owners.StartChangePeriod(*key, wall_time + clock.offset, keeps_time);
   };
   const auto prepare_file = [&, has_attributes = handle.has_prepared_attributes,
-                             has_owners = !handle.has_checked_cache_owners](
+                             has_owners = MayHaveOwners(handle)](
                                 FileSystem& file_system, Descriptor file) -> SystemResult<> {
     // Full storage must still let the user shorten the file.
     if (!has_attributes)
@@ -299,6 +327,8 @@ Task<Status> CacheOwners::StoreChange(Handle& handle, const CachedDescriptor& en
 }
 
 Task<Status> CacheOwners::RecordLock(Handle& handle, std::optional<records::LeaseKey> key) {
+  // Release 0.4.0 would refuse the cached writes of an owner with the flag.
+  if (!locks_.CanUseRelease05Formats()) co_return Status::kSuccess;
   const HandleTable::Call call(handles_, handle);
   const auto guid = GetGuid(key);
   SystemResult<bool> needs_sync = false;

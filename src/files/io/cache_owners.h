@@ -35,14 +35,19 @@ class CacheOwners {
   // See CacheOwnerList::HasOnlyOwnLocks. Returns false after an error.
   Task<bool> HasOnlyOwnLocks(Handle& handle, std::uint32_t grant_id);
 
+  // Returns true if a change through the handle can concern an entry of its file's attribute.
+  static bool MayHaveOwners(const Handle& handle);
   // Returns false if a change of the file's data needs PrepareChange: the handle's first, and an
   // owner's first in each change period. Most handles that may write never do, so their opens store
   // nothing.
   bool IsChangePrepared(const Handle& handle) const;
   // Its job also runs PrepareDataChange, which needs the same lock.
   Task<Status> PrepareChange(Handle& handle);
-  // Returns true if a change that completes now may have a time beyond its owner's change period.
-  bool HasExceededChangePeriod(const Handle& handle) const;
+  // Returns true if a change that completes now can leave a modification time outside its owner's
+  // change period, because it is late, or has failed or had no effect.
+  bool MustRecordTime(const Handle& handle, bool is_applied) const;
+  // Stores that time. A failure can only make a reconnection fail.
+  Task<> RecordTime(Handle& handle);
   // With HandleClaim::must_record_lock, it precedes a lock request, and a grant of write caching,
   // under which a client sends no locks.
   Task<Status> RecordLock(Handle& handle, std::optional<records::LeaseKey> key);

@@ -53,8 +53,10 @@ Task<Result<bool>> FileReader::WouldZeroData(Handle& handle, std::uint64_t offse
         });
   });
   if (!byte_count) co_return Fail(ToStatus(byte_count));
-  co_return !std::ranges::equal(
-      stored, data, [](char old_byte, char new_byte) { return new_byte != 0 || old_byte == 0; });
+  const auto is_kept_or_zeroed = [](char old_byte, char new_byte) {
+    return new_byte == old_byte || new_byte == 0;
+  };
+  co_return std::ranges::equal(stored, data, is_kept_or_zeroed) && stored != data;
 }
 
 Task<Result<std::size_t>> FileReader::ReadRange(Handle& handle, std::uint64_t offset,

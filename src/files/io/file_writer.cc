@@ -61,11 +61,12 @@ class FileWriter::DataChange {
       pin_.reset();
       reservation_.Release();
     }
+    if (status == Status::kCancelled) co_return status;
+    const bool is_applied = has_started_job_ && status == Status::kSuccess;
+    if (status != Status::kWithdrawn && owner_.cache_owners_.MustRecordTime(handle_, is_applied))
+      co_await owner_.cache_owners_.RecordTime(handle_);
     // A job that has failed may have been applied in part.
-    if (!has_started_job_ || status == Status::kCancelled) co_return status;
-    // A failure can only make a reconnection fail.
-    if (owner_.cache_owners_.HasExceededChangePeriod(handle_))
-      std::ignore = co_await owner_.cache_owners_.PrepareChange(handle_);
+    if (!has_started_job_) co_return status;
     co_await owner_.reporter_.ReportModification(handle_, kDataFilter);
     if (status != Status::kSuccess || !handle_.is_write_through) co_return status;
     co_return co_await owner_.syncer_.SyncHandle(handle_);

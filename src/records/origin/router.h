@@ -70,6 +70,7 @@ class Router {
   bool HasEvictedNode() const { return buckets_.HasEvictedNode(); }
   bool IsFenceLate() const { return buckets_.IsFenceLate(); }
   Epoch GetEpoch() const { return buckets_.GetEpoch(); }
+  const cluster_log::View& GetView() const { return buckets_.GetView(); }
 
  private:
   // This node's unanswered operations on a record that is elsewhere.

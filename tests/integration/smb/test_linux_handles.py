@@ -5,12 +5,13 @@ import struct
 import pytest
 
 from smb.leasing_client import Break, LeasingClient
-from smb.raw_client import EXCLUSIVE, UNLOCK, Command, Status, encode_lock, encode_read
+from smb.raw_client import EXCLUSIVE, SHARED, UNLOCK, Command, Status, encode_lock, encode_read
+from smb.test_linux_leases import NetfsLinuxClient
 from smb.test_lost_leases import CachingLinuxClient, crash_cluster, encode_persistent_request
 
 pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
-WRITE_THROUGH = 0x2
+WRITE_THROUGH, NO_BUFFERING = 0x2, 0x8
 
 
 def encode_flush(file_id):
@@ -53,11 +54,34 @@ def test_lost_lock_is_reported_after_another_holder(
     if other_use == "open":
         assert client.write_data(file_id, 0, b"x") == Status.SUCCESS
         return
-    assert client.write_data(file_id, 0, b"x") == Status.UNEXPECTED_IO_ERROR
     assert read_page(client, file_id) == Status.UNEXPECTED_IO_ERROR
+    if not is_flushed:
+        # The file is unchanged, so the break saves the writes that were cached before the crash.
+        assert client.write_data(file_id, 0, b"cached") == Status.SUCCESS
+        [notification] = client.take_breaks()
+        client.acknowledge_break(notification)
+    assert client.write_data(file_id, 0, b"x") == Status.UNEXPECTED_IO_ERROR
+    assert (cluster.share_directory / "file").read_bytes() == (b"" if is_flushed else b"cached")
     assert other.lock_range(other.open_file("file"), 5) == Status.LOCK_NOT_GRANTED
     assert client.lock_range(file_id, flags=UNLOCK) == client.lock_range(file_id) == Status.SUCCESS
-    assert read_page(client, file_id) == Status.END_OF_FILE
+    assert read_page(client, file_id) == (Status.END_OF_FILE if is_flushed else Status.SUCCESS)
+
+
+@pytest.mark.parametrize("flags", [EXCLUSIVE, SHARED])
+def test_lock_that_a_break_and_a_replacement_both_send_is_held_once(
+        start_cluster, connect_smb, flags):
+    """The break that precedes the replacement's response makes Linux send its cached locks."""
+    cluster = start_cluster(1)
+    handle = connect_smb(cluster, 0, CachingLinuxClient).open_persistent("file")
+    crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    file_id = client.replace_lost_handle("file", handle)
+    for request_file_id in (handle.file_id, file_id):
+        client.send_request(Command.LOCK, encode_lock(request_file_id, 0, 10, flags))
+        assert client.receive_final_response().status == Status.SUCCESS
+    assert client.write_data(file_id, 20, b"x") == Status.SUCCESS
+    assert client.lock_range(file_id, flags=UNLOCK) == Status.SUCCESS
+    assert client.lock_range(file_id, flags=UNLOCK) == Status.RANGE_NOT_LOCKED
 
 
 def test_lost_lock_of_a_shared_file_fails_its_descriptor(start_cluster, connect_smb):
@@ -144,14 +168,15 @@ def test_each_change_after_a_read_breaks_a_lease_without_caching(
 @pytest.mark.parametrize("content, page, is_refused", [
     (b"old old old", b"\0\0\0\0new\0\0\0\0", True),
     (b"old old old", b"\0\0\0\0NEW\0\0\0\0", False),
-    (b"old old old", b"old new\0\0\0\0", False),
+    (b"old old old", b"old new\0\0\0\0", True),
+    (b"old old old", b"OLD new\0\0\0\0", False),
     (bytes(11), b"\0\0\0\0new\0\0\0\0", False)])
 def test_repetition_of_a_synchronous_write_zeroes_no_data(
         start_cluster, connect_smb, access, content, page, is_refused):
     cluster = start_cluster(1)
     path = cluster.share_directory / "file"
     path.write_bytes(content)
-    client = connect_smb(cluster, 0, CachingLinuxClient)
+    client = connect_smb(cluster, 0, NetfsLinuxClient)
     file_id = client.open_leased("file", access=access, options=WRITE_THROUGH).file_id
     assert client.write_data(file_id, 4, b"new") == Status.SUCCESS
     if is_refused:
@@ -160,3 +185,29 @@ def test_repetition_of_a_synchronous_write_zeroes_no_data(
     # A program that does intend this write can repeat it.
     assert client.write_data(file_id, 0, page) == Status.SUCCESS
     assert path.read_bytes() == page
+
+
+def test_repetition_through_another_handle_of_the_lease_zeroes_no_data(start_cluster, connect_smb):
+    cluster = start_cluster(1)
+    (cluster.share_directory / "file").write_bytes(b"old")
+    client = connect_smb(cluster, 0, NetfsLinuxClient)
+    first = client.open_persistent("file")
+    second = client.open_leased("file", key=first.key, options=WRITE_THROUGH,
+                                DH2Q=encode_persistent_request())
+    assert client.write_data(second.file_id, 3, b"new") == Status.SUCCESS
+    assert client.write_data(first.file_id, 0, b"\0\0\0new") == Status.UNEXPECTED_IO_ERROR
+
+
+@pytest.mark.parametrize("client_class, options", [
+    (CachingLinuxClient, WRITE_THROUGH), (NetfsLinuxClient, WRITE_THROUGH | NO_BUFFERING),
+    (NetfsLinuxClient, 0)])
+def test_zero_padding_succeeds_where_the_kernel_adds_none(
+        start_cluster, connect_smb, client_class, options):
+    """Linux 6.1 lacks the defect, and so do O_DIRECT and a descriptor without O_SYNC."""
+    cluster = start_cluster(1)
+    cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    (cluster.share_directory / "file").write_bytes(b"old old old")
+    client = connect_smb(cluster, 0, client_class)
+    file_id = client.open_leased("file", options=options, DH2Q=encode_persistent_request()).file_id
+    for data in (b"new", b"new".ljust(11, b"\0")):
+        assert client.write_data(file_id, 0, data) == Status.SUCCESS

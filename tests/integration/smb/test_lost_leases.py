@@ -21,6 +21,7 @@ pytestmark = pytest.mark.usefixtures("without_connection_moves")
 
 PERSISTENT_FLAG, OPEN, OVERWRITE_IF, BATCH_OPLOCK, RENAME_CLASS = 0x2, 1, 5, 9, 10
 CHANGE_PERIOD = 1.5  # Seconds after a write in which a direct change counts as concurrent with it.
+BASIC_CLASS, ALLOCATION_CLASS = 4, 19
 END_OF_FILE_CLASS, OWNERS_KEY = 20, "user.godwit.cache_owners"
 
 
@@ -224,6 +225,48 @@ def test_slow_write_is_not_taken_for_a_direct_change(start_slow_cluster, connect
             time.sleep(CHANGE_PERIOD + 0.5)
         assert write.result() == Status.SUCCESS
     crash_cluster(cluster)
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
+@pytest.mark.parametrize("change", ["failed_write", "allocation", "time"])
+def test_request_without_new_data_is_not_taken_for_a_direct_change(
+        start_slow_cluster, connect_smb, change):
+    """Each leaves a modification time outside the latest change period."""
+    cluster, storage = start_slow_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    reader = old_client.open_leased("file", access="rm", DH2Q=encode_persistent_request())
+    handle = old_client.open_leased("file", key=reader.key, DH2Q=encode_persistent_request())
+    assert old_client.write_data(handle.file_id, 0, b"own") == Status.SUCCESS
+    time.sleep(CHANGE_PERIOD)
+    if change == "failed_write":
+        with storage.add_rule("write", path="data/file", error=errno.ENOSPC):
+            assert old_client.write_data(handle.file_id, 0, b"new") == Status.DISK_FULL
+    elif change == "allocation":
+        assert old_client.set_info(handle.file_id, ALLOCATION_CLASS,
+                                   struct.pack("<Q", 4096)) == Status.SUCCESS
+    else:
+        assert old_client.set_info(reader.file_id, BASIC_CLASS,
+                                   struct.pack("<16xQ16x", 13 * 10**16)) == Status.SUCCESS
+    crash_cluster(cluster)
+    time.sleep(CHANGE_PERIOD + 0.1)
+    (cluster.share_directory / "file").chmod(0o640)  # It advances only the change time.
+    client = connect_smb(cluster, 0, CachingLinuxClient)
+    assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
+
+
+@pytest.mark.parametrize("end_cluster", [crash_cluster, restart_cluster])
+def test_write_after_a_reopen_is_not_taken_for_a_direct_change(
+        start_cluster, connect_smb, end_cluster):
+    """The reader keeps the lease and its change period, but the close removes its entry."""
+    cluster = start_cluster(1)
+    old_client = connect_smb(cluster, 0, CachingLinuxClient)
+    writer = open_written_file(old_client)
+    old_client.open_leased("file", access="r", key=writer.key, DH2Q=encode_persistent_request())
+    assert old_client.close_file(writer.file_id) == Status.SUCCESS
+    handle = old_client.open_leased("file", key=writer.key, DH2Q=encode_persistent_request())
+    assert old_client.write_data(handle.file_id, 0, b"longer") == Status.SUCCESS
+    end_cluster(cluster)
     client = connect_smb(cluster, 0, CachingLinuxClient)
     assert client.write_data(client.replace_lost_handle("file", handle), 0, b"x") == Status.SUCCESS
 

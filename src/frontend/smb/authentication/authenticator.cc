@@ -126,7 +126,8 @@ Task<Result<AuthenticationStep>> Authenticator::VerifyResponse(const SpnegoReque
     mic = compute_mic(NtlmSender::kServer);
   }
   co_return AuthenticationStep{EncodeToken({.mic = mic}), *user, *session_key,
-                               /*is_anonymous=*/false, response->system_version};
+                               /*is_anonymous=*/false,
+                               std::max<std::uint16_t>(response->system_version, 1)};
 }
 
 std::string Authenticator::EncodeToken(SpnegoResponse response) {

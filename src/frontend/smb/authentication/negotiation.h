@@ -51,7 +51,8 @@ class Negotiation {
   bool CanEncrypt() const { return cipher_algorithm_ != CipherAlgorithm::kNone; }
   bool HasMultichannel() const;
   bool IsLinuxClient() const { return is_linux_client_; }
-  // Returns 0x060C for version 6.12 of the client's system, or 0 if no logon has named a version.
+  // Returns 0x060C for version 6.12 of the client's system, 1 after an NTLM logon without a
+  // version, as that of Linux 6.1, or 0 without an NTLM logon.
   std::uint16_t GetSystemVersion() const { return system_version_; }
   void SetSystemVersion(std::uint16_t version) { system_version_ = version; }
   // Linux reopens its files at a reconnection only on a continuously available share. Elsewhere it

@@ -34,15 +34,15 @@ Task<Status> ChangeLocks(Exchange& exchange, LockRequest request, sessions::Lock
   }
   // An unlock follows the handle's earlier changes, and a later lock must not overtake it.
   co_await WaitForCopies(exchange, locking::MakeUnboundedRange(0));
-  if (PrecedesReconnection(exchange, request.file_id) &&
-      HasAppliedLocks(exchange, {elements.data(), elements.size()})) {
+  const bool is_from_linux = exchange.IsFromLinux();
+  if (is_from_linux) co_await BeginLockChange(exchange);
+  if (is_from_linux &&
+      HasAppliedLocks(exchange, request.file_id, {elements.data(), elements.size()})) {
     co_await exchange.GetCoreSession().GetLeaseConfirmer().Confirm();
     co_await EndLockChange(exchange, Status::kSuccess);
     AppendStructure(exchange.output, EmptyBody{});
     co_return Status::kSuccess;
   }
-  const bool is_from_linux = exchange.IsFromLinux();
-  if (is_from_linux) co_await BeginLockChange(exchange);
   ServerContext& server = exchange.connection.GetServer();
   const sessions::RequestId request_id =
       exchange.connection.GetRequestId(exchange.header.message_id);
@@ -135,8 +135,10 @@ Task<Status> ExecuteWrite(Exchange& exchange, WriteRequest request) {
   if (!data || !exchange.IsPayloadSizeValid(data->size())) co_return Status::kInvalidParameter;
   const auto cached_write = TrackCachedWrite(exchange);
   co_await WaitForCopies(exchange, {request.offset, data->size()});
-  if (MayRepeatPartialWrite(exchange) && co_await ErasesRestOfPage(exchange, request.offset, *data))
+  if (RepeatsPartialWrite(exchange, request.offset, *data) &&
+      co_await ErasesRestOfPage(exchange, request.offset, *data)) {
     co_return Status::kUnexpectedIoError;
+  }
   const Status status = co_await exchange.CallOnHandle(&FileService::Write, request.offset, *data);
   if (status != Status::kSuccess) co_return status;
   if (OpenState* open = exchange.FindOpen()) open->position = request.offset + data->size();

@@ -6,6 +6,7 @@
 #include "frontend/smb/commands/dfs_controls.h"
 #include "frontend/smb/commands/file_controls.h"
 #include "frontend/smb/linux_client/linux_opens.h"
+#include "frontend/smb/linux_client/linux_writes.h"
 #include "frontend/smb/wire/create_contexts.h"
 #include "frontend/smb/wire/file_summary.h"
 #include "sessions/continuity/durable_service.h"
@@ -234,6 +235,7 @@ Task<Status> ExecuteCreate(Exchange& exchange, CreateRequest request) {
   const auto* const durable = std::get_if<sessions::DurableRequest>(&extras.durability);
   if (durable != nullptr && durable->is_replay) LimitReplayedGrant(extras.lease, *opened);
   if (opened->is_reconnected) ResetReconnectedOpen(exchange, /*is_replay=*/durable != nullptr);
+  TrackPartialWrites(exchange, request);
   exchange.has_grant = opened->lease.has_value();
   if (const std::uint16_t sequence = exchange.GetChannelSequence(); sequence != 0) {
     if (OpenState* open = exchange.FindOpen()) open->channel_sequence.SetValue(sequence);

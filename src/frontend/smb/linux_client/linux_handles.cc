@@ -55,7 +55,9 @@ Task<FileId> WaitForReconnection(const Exchange& exchange, FileId file_id) {
   co_return file_id;
 }
 
-bool HasAppliedLocks(const Exchange& exchange, std::span<const files::LockElement> elements) {
+bool HasAppliedLocks(const Exchange& exchange, const FileId& file_id,
+                     std::span<const files::LockElement> elements) {
+  if (!PrecedesReconnection(exchange, file_id) && FindRelock(exchange) == nullptr) return false;
   const sessions::DurableHandlePointer handle = FindDurableHandle(exchange);
   if (!handle || elements.empty()) return false;
   const auto locks = handle->ListLocks();
@@ -99,7 +101,11 @@ bool UsesInterruptedLock(const Exchange& exchange) {
     return false;
   }
   const auto handle = FindDurableHandle(exchange);
-  return handle && handle->durability.has_interrupted_lock();
+  if (!handle || !handle->durability.has_interrupted_lock()) return false;
+  // Writes from before the loss precede the acknowledgement of the replacement's break. The file
+  // service refuses them if another client has changed the file.
+  const records::LeaseEntry* lease = handle->claim->lease;
+  return command != kWrite || lease == nullptr || !lease->lease.MayHaveCachedWrites();
 }
 
 }  // namespace godwit::frontend::smb

@@ -14,9 +14,11 @@ namespace godwit::frontend::smb {
 bool PrecedesReconnection(const Exchange& exchange, const FileId& file_id);
 // Returns the ID that the handle has in this session, or `file_id` if it is not reconnected.
 Task<FileId> WaitForReconnection(const Exchange& exchange, FileId file_id);
-// Returns true if such a LOCK has taken effect on the earlier connection. Linux awaits each answer,
-// and requests no lock that it knows its handle to have.
-bool HasAppliedLocks(const Exchange& exchange, std::span<const files::LockElement> elements);
+// Returns true if such a LOCK has taken effect on the earlier connection, or if a replacement's
+// lock repeats one that a break has made the client send with the lost handle's ID. Linux awaits
+// each answer, and otherwise requests no lock that it knows its handle to have.
+bool HasAppliedLocks(const Exchange& exchange, const FileId& file_id,
+                     std::span<const files::LockElement> elements);
 
 // After a replacement, Linux sends the lost handle's locks again, and ignores the answer. Only a
 // failing descriptor tells the program that another client may have had one in between. These two

@@ -9,10 +9,13 @@
 
 namespace godwit::frontend::smb {
 
-// Returns true if the client can have that defect, and the request's handle has O_SYNC.
-bool MayRepeatPartialWrite(const Exchange& exchange);
-// Precedes each WRITE of such a handle. Returns true if it repeats the end of the previous one, has
-// only zeros beside that, and would replace data with them.
+// Follows an open or a reconnection. It gives the handle an OpenState::partial_write if its client
+// can have that defect, and `request` stands for O_SYNC without O_DIRECT.
+void TrackPartialWrites(const Exchange& exchange, const CreateRequest& request);
+// Precedes each WRITE, and records that of such a handle. Returns true if it repeats the end of a
+// recorded one of its lease, with zeros beside that.
+bool RepeatsPartialWrite(const Exchange& exchange, std::uint64_t offset, std::string_view data);
+// Returns true if the only effect of that repetition would be to replace data with zeros.
 Task<bool> ErasesRestOfPage(const Exchange& exchange, std::uint64_t offset, std::string_view data);
 
 }  // namespace godwit::frontend::smb

@@ -229,6 +229,7 @@ struct TreeConnectResponse {
 struct CreateRequest {
   static constexpr std::uint32_t kDirectory = 0x1;
   static constexpr std::uint32_t kWriteThrough = 0x2;
+  static constexpr std::uint32_t kNoBuffering = 0x8;
   static constexpr std::uint32_t kNonDirectory = 0x40;
   static constexpr std::uint32_t kDeleteOnClose = 0x1000;
   static constexpr std::uint32_t kOpenByFileId = 0x2000;

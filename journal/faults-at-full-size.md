@@ -62,7 +62,7 @@ Runs 5 to 7 began with new mounts. Run 1 had no further clients, and of run 7 on
 
 The metadata server's history of requests shows what the 18.6 s waited for, and the two changes remove those steps. **But a gain in the total is not proven.** The
 old build was as fast in run 7, when the machines were faster: the changes halved the time after the eviction, and the eviction came later. No run of both
-changes met the conditions of run 4, so P3 can still be broken there.
+changes met the conditions of run 4, so P3 can still be broken there. The limit on proposers [was reverted](bugs/rank-delay-postpones-release.md).
 
 ## The stalls of a minute
 

@@ -11,14 +11,15 @@ back, which took 0.4 to 1.5 s with a few slow hosts. Two things made many such s
 - All 23 survivors proposed the eviction within 0.3 s, and later the death. The losers' listings and links went on for seconds after the winner's.
 - When an entry's temporary name is removed, the metadata server moves its inode to `log/` by an internal rename. That blocked the directory for up to 6.6 s.
 
-**Fix.** Only four members propose at once; the others follow 3 s apart. A view with an evicted node keeps its temporary name until it is compacted.
+**Partial fix.** A view with an evicted node keeps its temporary name until it is compacted. All survivors still compete.
+
+**Reverted.** Only four members proposed at once, and the others followed 3 s apart. That [delayed other releases](rank-delay-postpones-release.md) by more.
 
 **Wrong guess.** That the race or the rename is slow by itself. A script with the same calls on 24 further mounts needed at most 0.7 s per entry.
 Those mounts were idle; the nodes' mounts answer a revocation behind their other requests.
 
-**Not proven.** A control run of the old build on faster machines had the same total times as the fixed one.
+**Not proven.** A control run of the old build on faster machines had the same total times as one with both changes. The kept names alone were not measured.
 
-**Cost.** The eviction no longer goes to the fastest of all members, and came about 1 s later. If the first four members cannot append, each further one that cannot adds 3 s. `temporary/` has a few more names.
+**Cost.** `temporary/` has a few more names.
 
-**Tests.** `FewOfManyMembersProposeWhileAppendsAreSlow`, `LaterMemberReplacesTheMasterIfTheFirstFourCannotAppend` and
-`OnlyPublishedEvictionKeepsItsTemporaryNameUntilItIsCompacted`. They count proposals and names; only the large runs show the time.
+**Test.** `OnlyPublishedEvictionKeepsItsTemporaryNameUntilItIsCompacted`. It counts names; only the large runs show the time.

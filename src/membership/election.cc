@@ -17,6 +17,10 @@ namespace {
 // A working fence agent has usually succeeded by then, so a join does not overlap the failover.
 constexpr Duration kUnfencedAdmissionDelay = 1500ms;
 
+// Staggers the members that replace the master.
+constexpr Duration kDeclarationRankDelay = 100ms;
+constexpr Duration kMaxDeclarationRankDelay = 1s;
+
 // An append makes a few times as many storage calls as a read of the log.
 constexpr int kMaxAppendToReadRatio = 8;
 
@@ -161,8 +165,8 @@ std::optional<View> Election::PlanMasterReplacement() {
   const Duration now = node_.running_clock.GetElapsed();
   if (!round_.replacement_wait_start) round_.replacement_wait_start = now;
   const auto rank = std::ranges::find(view.members, node_.self) - view.members.begin();
-  const Duration overdue_time =
-      now - *round_.replacement_wait_start - kMasterTimeout - GetRankDelay(rank);
+  const Duration rank_delay = std::min(rank * kDeclarationRankDelay, kMaxDeclarationRankDelay);
+  const Duration overdue_time = now - *round_.replacement_wait_start - kMasterTimeout - rank_delay;
   if (overdue_time < Duration{}) return std::nullopt;
   // If the storage is slow for all nodes, a replacement would void an append that is about to end.
   const Duration max_state_age =

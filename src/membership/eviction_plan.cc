@@ -12,9 +12,7 @@ namespace godwit::membership {
 namespace {
 
 constexpr Duration kRankDelay = 100ms;
-constexpr std::ptrdiff_t kMaxPromptRank = 3;
-// Longer than the fence of a silent host that blocks the log usually takes.
-constexpr Duration kLateRankDelay = 3s;
+constexpr Duration kMaxRankDelay = 300ms;
 constexpr Duration kMinMinorityDelay = 400ms;
 constexpr Duration kMaxMinorityDelay = 1200ms;
 // For a node that the best side excludes: it proposes only if that side fails to.
@@ -28,8 +26,8 @@ constexpr Duration kOutnumberedDelay = kEvictionTimeout + 1500ms;
 // Longer than a fence agent usually takes, so that two sides do not fence each other.
 constexpr Duration kMinorityFenceDelay = 2s;
 constexpr Duration kLinkDownDelay = 2s;
-static_assert(kMaxPromptRank * kRankDelay < kMinMinorityDelay);
-static_assert(kMaxMinorityDelay + kMaxPromptRank * kRankDelay < kExcludedDelay);
+static_assert(kMaxRankDelay < kMinMinorityDelay);
+static_assert(kMaxMinorityDelay + kMaxRankDelay < kExcludedDelay);
 
 using NodeSet = std::bitset<kMaxNodeCount>;
 
@@ -93,7 +91,7 @@ void SetDelays(const std::vector<MemberHealth>& members, const NodeSet& side, No
   const auto rank = std::ranges::count_if(members, [&](const MemberHealth& member) {
     return self != master && member.id < self && side.test(ToInteger(member.id));
   });
-  plan.delay = GetRankDelay(rank);
+  plan.delay = std::min(rank * kRankDelay, kMaxRankDelay);
   Duration fence_delay{};
   const auto voter_count = std::ranges::count(members, false, &MemberHealth::is_dead);
   const auto deficit = voter_count - 2 * static_cast<std::ptrdiff_t>(side.count());
@@ -120,11 +118,6 @@ bool IsEvictionUndisputed(const std::vector<MemberHealth>& members,
 }
 
 }  // namespace
-
-Duration GetRankDelay(std::ptrdiff_t rank) {
-  const std::ptrdiff_t prompt_rank = std::min(rank, kMaxPromptRank);
-  return prompt_rank * kRankDelay + (rank - prompt_rank) * kLateRankDelay;
-}
 
 EvictionPlan PlanEvictions(const std::vector<MemberHealth>& members, NodeId self, NodeId master,
                            absl::FunctionRef<bool()> is_link_up) {

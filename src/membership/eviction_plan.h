@@ -35,11 +35,6 @@ struct EvictionPlan {
   bool is_master_task = false;
 };
 
-// How long a member that follows `rank` others waits before it proposes the same view. Only a few
-// propose at about the same time: on CephFS each attempt, also one that loses, delays the log until
-// all hosts have given up their cached state of its directory.
-Duration GetRankDelay(std::ptrdiff_t rank);
-
 // Chooses a large side that contains `self` and whose members all reach each other, and evicts the
 // other members that have failed or are evictable. The plan is empty if there are none, or if
 // the master stays and may disagree. `members` is sorted by ID, and `self` has a report.

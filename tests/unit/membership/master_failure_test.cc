@@ -39,33 +39,29 @@ TEST(MasterFailureTest, AnotherMemberReplacesAMasterThatCannotAppend) {
   }
 }
 
-TEST(MasterFailureTest, FewOfManyMembersProposeWhileAppendsAreSlow) {
+TEST(MasterFailureTest, ReleaseIsInTimeIfOnlyTheLastSurvivorCanAppend) {
   for (const int victim_rank : {0, 23}) {
-    TestCluster cluster(24, kCephFs);
-    cluster.StartAllNodes();
-    const std::uint64_t earlier_count = cluster.GetCount("membership.proposal");
-    cluster.PowerOffNode(ListNodesByRole(cluster)[victim_rank]);
-    cluster.StallStorage([](const simulation::FileCall& call) {
-      return call.operation == simulation::FileOperation::kLink;
-    });
-    cluster.RunFor(victim_rank == 0 ? 5500ms : 7500ms);
-    const std::uint64_t proposal_count = cluster.GetCount("membership.proposal") - earlier_count;
-    EXPECT_GE(proposal_count, 2);
-    EXPECT_LE(proposal_count, 4) << "victim_rank=" << victim_rank;
+    // The second stall begins after the eviction, and blocks the declaration of death.
+    for (const bool is_eviction_blocked : {true, false}) {
+      SCOPED_TRACE(
+          fmt::format("victim_rank={} is_eviction_blocked={}", victim_rank, is_eviction_blocked));
+      TestCluster cluster(24, kCommand);
+      cluster.fence_agent = [&](Member, Host::FenceCompletion completion) {
+        cluster.Schedule(2s, std::bind_front(std::move(completion), Result<void, std::string>()));
+      };
+      cluster.StartAllNodes();
+      NodeIndexes indexes = ListNodesByRole(cluster);
+      const Member victim = cluster.GetDaemon(indexes[victim_rank]).process.GetMember();
+      cluster.PowerOffNode(indexes[victim_rank]);
+      indexes.erase(indexes.begin() + victim_rank);
+      const Member appender = cluster.GetDaemon(indexes.back()).process.GetMember();
+      cluster.StallStorage([&](const simulation::FileCall& call) {
+        return call.operation == simulation::FileOperation::kLink && call.caller != appender &&
+               (is_eviction_blocked || !cluster.latest_view.HasMember(victim));
+      });
+      EXPECT_TRUE(cluster.RunUntil([&] { return !IsListed(cluster.latest_view, victim); }, 15s));
+    }
   }
-}
-
-TEST(MasterFailureTest, LaterMemberReplacesTheMasterIfTheFirstFourCannotAppend) {
-  TestCluster cluster(24, kCephFs);
-  cluster.StartAllNodes();
-  const NodeIndexes indexes = ListNodesByRole(cluster);
-  const Member victim = cluster.GetDaemon(indexes[0]).process.GetMember();
-  cluster.PowerOffNode(indexes[0]);
-  cluster.StallStorage([&](const simulation::FileCall& call) {
-    return call.operation == simulation::FileOperation::kLink &&
-           ToInteger(call.caller.id) <= indexes[4];
-  });
-  EXPECT_TRUE(cluster.RunUntil([&] { return !IsListed(cluster.latest_view, victim); }, 15s));
 }
 
 TEST(MasterFailureTest, SlowFenceSurvivesTheMastersFailureAtAnyTime) {

@@ -26,3 +26,10 @@ A reviewer who had not written a fix checked whether each test that it changed i
 | The simulator's `CachingClient`, which repeats a lock after `kRetry` | Weaker as first changed: it accepted that error at any time, not only beside a failing fence |
 | The slow agent and the throttled node, in simulated time | Weaker, now restored for the agent by `test_agent_that_exceeds_its_timeout_succeeds_with_more_time`. The throttled node's old test passed once more with real processes, but depends on the host's speed |
 | `test_close_behind_a_waiting_request_ends_its_lease` and `test_requests_that_may_not_wait_are_answered` | Weaker, now restored: they allowed 25 and 30 s instead of 15 s |
+
+## The cluster log
+
+| Test | Verdict |
+|---|---|
+| `ReadsBackViewAndAddresses`, without its check that `temporary/` is empty | Weaker, now restored. Its successor covered batches and lost proposals, but no longer an address assignment or a second view beside an evicted node. Both keep their names, so the test now lists them, and demands that compaction removes them |
+| `FewOfManyMembersProposeWhileAppendsAreSlow`, `LaterMemberReplacesTheMasterIfTheFirstFourCannotAppend` | Removed with [the limit](bugs/rank-delay-postpones-release.md) that they tested. The successor of the second is stricter: 22 members cannot append instead of four |

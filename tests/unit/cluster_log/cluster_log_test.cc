@@ -92,10 +92,9 @@ TEST_F(ClusterLogTest, ReadsBackViewAndAddresses) {
   EXPECT_EQ(log_.ReadStateChanges({}).value().states, (std::vector{state_, assigned, latest}));
   EXPECT_EQ(process_.GetDescriptorCount(), 0);
   // Each of the three states has an evicted node.
-  EXPECT_THAT(ListNames("temporary"),
-              testing::UnorderedElementsAre(testing::EndsWith(".after.0"),
-                                            testing::EndsWith(".after.1"),
-                                            testing::EndsWith(".after.4")));
+  EXPECT_THAT(ListNames("temporary"), testing::UnorderedElementsAre(testing::EndsWith(".after.0"),
+                                                                    testing::EndsWith(".after.1"),
+                                                                    testing::EndsWith(".after.4")));
   ASSERT_TRUE(log_.CompactEntries({5, "snapshot"}));
   EXPECT_THAT(ListNames("temporary"), ElementsAre(testing::EndsWith(".after.4")));
   ASSERT_TRUE(log_.CompactEntries({6, "snapshot"}));

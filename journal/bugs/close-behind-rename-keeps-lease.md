@@ -8,10 +8,10 @@
 
 Two deletions did the same.
 
-**Fix.** A close that has waited for 1 s, and only for renames, links or deletions, ends its handle's share in the lease. Its client has given that cache up by the close.
+**Fix.** A close that has waited for 1 s, and only for renames, links or deletions, ends its handle's share in the lease once its session awaits a break. Its client has given that cache up by the close.
 
 **Rejected.** Ending it at once: an open that waits for the break would then get a sharing violation from a handle that is about to close. Ending it beside a write: the lease decides whether that write is outdated.
 
-**Cost.** Such an open can get that error if the rename takes over 1 s.
+**Cost.** Such an open can get that error if the closing client itself awaits a break for over 1 s. At first any slow rename caused it, as an independent test found.
 
-**Test.** `test_close_behind_a_waiting_request_ends_its_lease`.
+**Tests.** `test_close_behind_a_waiting_request_ends_its_lease` and `test_open_waits_for_a_close_behind_a_slow_rename`.

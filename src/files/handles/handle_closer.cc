@@ -15,6 +15,7 @@
 #include "namespace/resolution/used_directories.h"
 #include "namespace/transactions/link_deleter.h"
 #include "namespace/transactions/link_remover.h"
+#include "records/leases/lease_breaker.h"
 #include "records/lock_service.h"
 #include "records/origin/claim_table.h"
 #include "volumes/share_roots.h"
@@ -24,8 +25,8 @@ namespace {
 
 using locking::Access;
 
-// An open that waits for the end of a lease fails if its handle outlasts that, so an ordinary
-// rename must end within this time.
+// An open that waits for the end of a lease fails if its handle outlasts that, so the lease
+// ends early only after this time, and only while its session awaits a break.
 constexpr Duration kMaxLeaseEndDelay = 1s;
 
 }  // namespace
@@ -35,8 +36,10 @@ constexpr Duration kMaxLeaseEndDelay = 1s;
 void HandleCloser::ScheduleLeaseEnd(const Handle& handle, Timer& timer) {
   if (handle.claim->lease == nullptr) return;
   timer.Start(kMaxLeaseEndDelay, [this, &handle, &timer] {
-    if (handle.call_count > handles_.CountNamingCalls(handle))
+    if (handle.call_count > handles_.CountNamingCalls(handle) ||
+        !locks_.GetLeaseBreaker().HasWait(handle.claim->session)) {
       return ScheduleLeaseEnd(handle, timer);
+    }
     locks_.GetLeases().RemoveHandle(*handle.claim);
   });
 }

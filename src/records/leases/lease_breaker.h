@@ -54,6 +54,7 @@ class LeaseBreaker {
   }
   // Lets CancelWaits and the session's end cancel `wait`, until the result is called.
   Callback RegisterWait(BreakWait& wait);
+  bool HasWait(SessionId session) const { return waits_.contains(session); }
 
   // Breaks read caching on the nodes that `result` names.
   void StartReadBreak(const RecordKey& key, const wire::OperationResult& result,

@@ -300,3 +300,17 @@ def test_close_behind_a_waiting_request_ends_its_lease(holder, other, path, info
         client.socket.settimeout(60)
         assert [client.receive_final_response().status for _ in range(2)] == [Status.SUCCESS] * 2
     assert time.monotonic() - start_time < 15  # A break expires after 35 s.
+
+
+def test_open_waits_for_a_close_behind_a_slow_rename(start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(1)
+    holder, other = connect_leasing(cluster), connect_leasing(cluster)
+    file_id = holder.open_leased("file", "RH", access="rd", share="r").file_id
+    other.send_open("file", disposition=OPEN)
+    holder.receive_break()
+    with storage.add_rule("rename", block=True) as rule:
+        send_set_info(holder, file_id, RENAME, encode_rename("renamed"))
+        holder.send_request(Command.CLOSE, encode_close(file_id))
+        rule.wait_until_blocked()
+        time.sleep(2.5)
+    assert other.receive_open().status in (Status.SUCCESS, Status.OBJECT_NAME_NOT_FOUND)

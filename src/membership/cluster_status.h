@@ -36,9 +36,9 @@ struct MoveProgress {
 struct NodeStatus {
   NodeId id{};
   NodeState state = NodeState::kDown;
-  std::uint32_t process_id = 0;    // Zero if unknown.
-  std::string fencing_error;       // The fence agent's latest failure, in state kFencing.
-  bool has_pending_moves = false;  // Of sessions or addresses.
+  std::uint32_t process_id = 0;           // Zero if unknown.
+  std::string fencing_error;              // The fence agent's latest failure, in state kFencing.
+  bool has_pending_moves = false;         // Of sessions or addresses.
   std::uint64_t disconnection_count = 0;  // See MoveProgress.
   std::string degradation_cause;
   cluster_log::ClusterVersion max_version{};  // That its program implements; zero if unknown.

@@ -11,6 +11,9 @@ size and takes constant time on average. The handle keeps its answered locks in 
 
 **Cost.** Such a handle's lock now takes the round trip to its backups that smaller ones pay. A persistent handle with 4,096 locks sends one lock instead of all.
 
+**Regression**, found by an independent tester (a model). A restoration compared each of its locks with each enforced one. With 65,000 and 16,000, the master's record loop stopped for 2.7 s, its node was suspected,
+and the handle was lost. The comparison now uses a `RangeSet`.
+
 **Limit.** A guard compares each lock with the record before each operation, so a handle with over 65,536 locks still has no backup.
 
-**Tests.** `RestorationTest.HandleWithManyLocksIsRestoredWithExactlyThose`, `test_handle_with_300_locks_survives_a_crash`.
+**Tests.** `RestorationTest.HandleWithManyLocksIsRestoredWithExactlyThose`, `test_handle_with_300_locks_survives_a_crash`, `test_handle_with_many_locks_is_restored_beside_enforced_locks`.

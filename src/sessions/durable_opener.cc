@@ -190,6 +190,11 @@ Task<Result<OpenedFile>> DurableOpener::ExecuteReconnection(TreeId tree_id, std:
       status = co_await CheckReconnectionPath(files_, **tree, handle.durability.path(),
                                               handle.claim->file->key.inode, path);
     }
+    // The break of a rename that has waited for the restoration follows this reconnection.
+    if (status == Status::kInvalidParameter && handle.has_restored_lease && handle.has_moved &&
+        handle.claim->file->FindLink(handle.claim->open.link) != nullptr) {
+      status = Status::kSuccess;
+    }
   }
   co_return co_await ConnectHandle(tree_id, *acquired, status);
 }

@@ -91,6 +91,14 @@ Task<Result<bool>> DirectoryCompleter::ClaimCreation(OpenAttempt& attempt) {
   const FileMetadata& file = *location.metadata;
   if (location.is_root || !CanAddEntry(attempt.tree, location.parent, IsDirectory(file)))
     co_return false;
+  // No later open stores what the creator of a directory has requested for it.
+  const OpenOptions& options = attempt.options;
+  const bool has_descriptor =
+      options.descriptor != nullptr && options.descriptor->parts != access::DescriptorParts::kNone;
+  if (IsDirectory(file) && (has_descriptor || !options.client_attributes.empty() ||
+                            GetAttributeUpdate(options, ToFileInfo(file)))) {
+    co_return false;
+  }
   // A live creator would hold the name's lock.
   const FilePermissions& parent = location.parent.permissions.value();
   const bool can_adopt = attempt.name_lock.IsHeld() && HasCreationMarker(file) &&
@@ -107,7 +115,7 @@ Task<Result<bool>> DirectoryCompleter::ClaimCreation(OpenAttempt& attempt) {
   const SystemResult<bool> is_match = co_await storage_.Run(
       MakeFileJobKey(attempt.tree.options.file_system_id, file.inode),
       [&](FileSystem& file_system) {
-        return MatchCreateId(file_system, location, attempt.options.create_id, can_adopt);
+        return MatchCreateId(file_system, location, options.create_id, can_adopt);
       });
   attempt.permit.AllowRevocation();
   if (is_match == Fail(std::errc::io_error)) co_return Fail(Status::kUnexpectedIoError);

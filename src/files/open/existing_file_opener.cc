@@ -296,6 +296,11 @@ class ExistingFileOpener::Open {
       status = co_await CompleteCreation(handle);
     if (status == Status::kSuccess && is_truncating) status = co_await CheckStreamsClosed(handle);
     if (status != Status::kSuccess) co_return status;
+    // The client would overwrite data that has been written since the replayed creation.
+    if (options.is_replay && !handle.is_directory &&
+        (location_.metadata->size != 0 || !stream_names_.empty())) {
+      co_return Status::kObjectNameCollision;
+    }
 
     if (is_truncating) {
       co_return co_await owner_.modifications_.RunChange(

@@ -26,6 +26,16 @@
 namespace godwit::files {
 namespace {
 
+// An overwrite stores the permissions and attributes that the replay's first execution has not. The
+// read-only attribute follows the removal of the creation marker.
+Disposition SelectReplayDisposition(const OpenAttempt& attempt) {
+  const Location& location = attempt.location;
+  const bool lacks_attributes = HasCreationMarker(*location.metadata) ||
+                                (!IsDirectory(*location.metadata) &&
+                                 attempt.options.is_created_read_only && !location.IsReadOnly());
+  return lacks_attributes ? Disposition::kOverwriteIf : Disposition::kOpenIf;
+}
+
 // Requires: the entry exists.
 bool IsIncompleteDirectory(const Location& location) {
   return HasDirectoryMarker(*location.metadata) ||
@@ -184,7 +194,7 @@ Task<Result<OpenResult>> FileOpener::RunAttempt(OpenAttempt& attempt, const std:
   if (attempt.options.is_replay && !attempt.options.create_id.empty())
     is_own_creation = co_await directory_completer_.ClaimCreation(attempt);
   if (!is_own_creation) co_return Fail(is_own_creation.error());
-  if (*is_own_creation) attempt.options.disposition = Disposition::kOpenIf;
+  if (*is_own_creation) attempt.options.disposition = SelectReplayDisposition(attempt);
   if (attempt.name_lock.IsHeld() &&
       (IsIncompleteDirectory(attempt.location) || IsIncompleteFileOfRoot(attempt.location))) {
     const Status completion_status =

@@ -64,7 +64,7 @@ Result<AccessMask> CheckExistingFile(const Tree& tree, const Location& location,
   if (options.is_for_restoration) return options.access & AccessMask::kBackupIntent;
   // Only its client vouches for a lost handle's access, but this user could clear the attribute.
   const bool is_reconnection =
-      options.lease != nullptr && options.lease->lost_grant_id &&
+      (options.is_replay || (options.lease != nullptr && options.lease->lost_grant_id)) &&
       HasAny(GetMaximalAccess(tree, location), AccessMask::kWriteAttributes);
   const auto access = GrantAccess(tree, location, options.access, is_reconnection);
   const AccessMask overwrite_rights =

@@ -707,13 +707,16 @@ bool OrphanGuards::ApplyConflicts(Record& record, Entry& entry) {
 
 // The backup of a durable handle can have a lock whose release was not answered.
 bool OrphanGuards::ConflictsWithEnforcedGuard(const Entries& entries, const Entry& entry) {
-  return !entry.is_enforced && std::ranges::any_of(entry.locks, [&](locking::RangeLock lock) {
-    locking::Scope scope;
-    scope.AddRange(lock);
-    return std::ranges::any_of(entries, [&](const auto& item) {
-      return item.second.is_enforced &&
-             OrphanExclusion{.locks = item.second.locks}.HasConflict(scope);
-    });
+  if (entry.is_enforced || entry.locks.empty()) return false;
+  // A comparison of each pair of locks would stop the loop for seconds.
+  locking::RangeSet ranges;
+  for (std::uint64_t id = 1; const locking::RangeLock lock : entry.locks)
+    ranges.Insert({.id = locking::EntryId{id++}, .owner = locking::EntryId{1}, .lock = lock});
+  const auto has_conflict = [&](locking::RangeLock lock) {
+    return ranges.HasForeignConflict({.lock = lock});
+  };
+  return std::ranges::any_of(entries, [&](const auto& item) {
+    return item.second.is_enforced && std::ranges::any_of(item.second.locks, has_conflict);
   });
 }
 

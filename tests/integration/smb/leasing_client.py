@@ -60,14 +60,15 @@ class LeasingClient(RawClient):
         return struct.pack("<16sI12x", key, encode_caching(caching))
 
     def send_open(self, path, caching="RHW", access="rw", share="rwd", disposition=3, key=None,
-                  oplock_level=LEASE, flags=0, parent_key=None, options=0, **contexts):
+                  oplock_level=LEASE, flags=0, parent_key=None, options=0, attributes=0,
+                  **contexts):
         if oplock_level == LEASE:
             contexts["RqLs"] = self.encode_lease(key or os.urandom(16), caching, parent_key)
         name = encode_text(path.replace("/", "\\"))
         padded_name = name + bytes(-len(name) % 8)
         encoded = encode_contexts(contexts)
-        masks = sum(map(ACCESS_BITS.get, access)), sum(map(SHARE_BITS.get, share))
-        body = struct.pack("<HxB20xI4xIIIHHII", 57, oplock_level, *masks, disposition, options, 120,
+        fields = sum(map(ACCESS_BITS.get, access)), attributes, sum(map(SHARE_BITS.get, share))
+        body = struct.pack("<HxB20xIIIIIHHII", 57, oplock_level, *fields, disposition, options, 120,
                            len(name), 120 + len(padded_name), len(encoded))
         self.send_frame(
             self.encode_request(Command.CREATE, body + padded_name + encoded, flags=flags))

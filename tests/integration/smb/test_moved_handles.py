@@ -18,6 +18,8 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="TCP_REPAIR needs CAP_
 
 RESTART_SCAN, SINGLE_ENTRY = 0x1, 0x2
 POSITION_CLASS = 14
+READ_ONLY, HIDDEN, ARCHIVE = 0x1, 0x2, 0x20
+FILE_CREATED, DIRECTORY_OPTION = 2, 0x1
 
 
 @pytest.fixture
@@ -217,6 +219,58 @@ def test_persistent_creation_is_replayed_after_a_crash(start_slow_cluster, conne
     # The replay of another create does not get the file.
     client.send_open("plans/file", oplock_level=0, disposition=2, flags=REPLAY,
                      DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, os.urandom(16)))
+    assert client.receive_final_response().status == Status.OBJECT_NAME_COLLISION
+
+
+def interrupt_persistent_creation(cluster, storage, client, operation, **options):
+    """Kills node 0 after the storage call `operation`, and returns the options of the replay."""
+    cluster.run_cli("share", "set", "data", "--continuously-available", "yes")
+    options.update(oplock_level=0, disposition=2,
+                   DH2Q=struct.pack("<II8x16s", 0, PERSISTENT, os.urandom(16)))
+    with storage.add_rule(operation, path="data/file", block=True, after_effect=True) as rule:
+        client.send_open("file", **options)
+        rule.wait_until_blocked()
+        cluster.kill_node(0)
+    return {"flags": REPLAY, **options}
+
+
+@pytest.mark.parametrize("operation, attributes", [("create", HIDDEN), ("setattr", READ_ONLY)])
+def test_replayed_creation_stores_its_attributes(
+        start_slow_cluster, connect_smb, operation, attributes):
+    cluster, storage = start_slow_cluster(3)
+    options = interrupt_persistent_creation(
+        cluster, storage, connect_smb(cluster, 0, PersistentClient), operation,
+        attributes=attributes, ExtA=struct.pack("<IBBH", 0, 0, 3, 5) + b"KEY\0value")
+    client = connect_smb(cluster, 1, PersistentClient)
+    client.send_open("file", **options)
+    response = client.receive_final_response()
+    assert response.status == Status.SUCCESS
+    assert struct.unpack_from("<4xI48xI", response.body) == (FILE_CREATED, attributes | ARCHIVE)
+    assert os.getxattr(cluster.share_directory / "file", "user.KEY") == b"value"
+
+
+@pytest.mark.parametrize("operation", ["setxattr", "setattr"])
+def test_replayed_creation_collides_with_another_clients_data(
+        start_slow_cluster, connect_smb, operation):
+    cluster, storage = start_slow_cluster(3)
+    options = interrupt_persistent_creation(
+        cluster, storage, connect_smb(cluster, 0, PersistentClient), operation, share="")
+    writer = connect_smb(cluster, 2, PersistentClient)
+    file_id = writer.open_file("file")
+    assert writer.write_data(file_id, 0, b"saved") == writer.close_file(file_id) == Status.SUCCESS
+    client = connect_smb(cluster, 1, PersistentClient)
+    client.send_open("file", **options)
+    assert client.receive_final_response().status == Status.OBJECT_NAME_COLLISION
+    assert (cluster.share_directory / "file").read_bytes() == b"saved"
+
+
+def test_replay_confirms_no_directory_without_its_attributes(start_slow_cluster, connect_smb):
+    cluster, storage = start_slow_cluster(3)
+    options = interrupt_persistent_creation(
+        cluster, storage, connect_smb(cluster, 0, PersistentClient), "setxattr",
+        options=DIRECTORY_OPTION, attributes=HIDDEN)
+    client = connect_smb(cluster, 1, PersistentClient)
+    client.send_open("file", **options)
     assert client.receive_final_response().status == Status.OBJECT_NAME_COLLISION
 
 

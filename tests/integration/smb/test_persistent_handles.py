@@ -17,6 +17,7 @@ from smb.test_durable_handles import read_data, send_sequenced_lock
 
 PERSISTENT, REPLAY = 0x2, 0x20000000
 CONTINUOUS_AVAILABILITY, SCALEOUT = 0x10, 0x20
+RENAME_CLASS = 10
 # With so many files, each node is the location master of some.
 PATHS = [f"file-{index}" for index in range(12)]
 
@@ -129,6 +130,50 @@ def test_waiters_get_the_locks_of_a_client_that_does_not_return(
     assert [client.reconnect_persistent(*entry).status for entry in handles.items()] == (
         [Status.OBJECT_NAME_NOT_FOUND] * 6 + [Status.SUCCESS] * 6)
     assert {other.lock_range(file_id) for file_id in file_ids[6:]} == {Status.LOCK_NOT_GRANTED}
+
+
+def test_rename_that_awaits_a_restoration_ends_only_handle_caching(
+        available_cluster, connect_persistent):
+    old_client = connect_persistent(available_cluster, 0)
+    handles = {path: old_client.open_persistent(path, "RH")[0] for path in PATHS}
+    renamer = connect_persistent(available_cluster, 2)
+    file_ids = {path: renamer.open_file(path, "d") for path in PATHS}
+    available_cluster.kill_node(0)
+    wait_until(lambda: len(available_cluster.get_active_node_ids()) == 2)
+    for path, file_id in file_ids.items():
+        name = encode_text(f"{path}.new")
+        renamer.send_request(Command.SET_INFO, struct.pack(
+            "<HBBIH6x16s16xI", 33, 1, RENAME_CLASS, 20 + len(name), 96, file_id, len(name)) + name)
+    client = connect_persistent(available_cluster, 1)
+    for path, handle in handles.items():
+        restored = client.reconnect_persistent(path, handle)
+        assert restored.status == Status.SUCCESS
+        if "H" in restored.caching:
+            notification = client.receive_break()
+            assert (notification.key, notification.retained) == (handle.key, "R")
+            client.acknowledge_break(notification)
+
+
+def lock_alternate_bytes(client, file_id, first_offset, lock_count):
+    """Locks every second byte from `first_offset`, in requests of 1,000 ranges."""
+    for start in range(first_offset, first_offset + 2 * lock_count, 2000):
+        ranges = [struct.pack("<QQI4x", offset, 1, EXCLUSIVE | FAIL_IMMEDIATELY)
+                  for offset in range(start, start + 2000, 2)]
+        body = struct.pack("<HH4x16s", 48, len(ranges), file_id) + b"".join(ranges)
+        assert client.execute_request(Command.LOCK, body).status == Status.SUCCESS
+
+
+def test_handle_with_many_locks_is_restored_beside_enforced_locks(
+        available_cluster, connect_persistent):
+    old_client = connect_persistent(available_cluster, 0)
+    handle = old_client.open_durable("file", "RH")
+    lock_alternate_bytes(old_client, handle.file_id, 0, 65_000)
+    for index in range(12):
+        persistent_handle, _ = old_client.open_persistent("file")
+        lock_alternate_bytes(old_client, persistent_handle.file_id, 1 + 8000 * index, 4000)
+    available_cluster.kill_node(0)
+    client = connect_persistent(available_cluster, 1)
+    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
 
 
 def test_closed_handle_delays_nobody_after_a_crash(available_cluster, connect_persistent):

@@ -5,9 +5,10 @@
 | Symptom | Cause | State |
 |---|---|---|
 | Two handles share a lease. A colleague writes between their reconnections, and the second fails | The first reconnection restores both, and any break closed the one that was still disconnected | Fixed: it is awaited for 3 s, and a conflicting open can wait that long. `WriteBetweenTheReconnectionsOfOneLeaseEndsNoHandle` |
+| The same write during a restoration, such as during its sync, ends all handles of the lease, also the one that is being reconnected | A handle was awaited only from the end of that sync | Fixed: it is awaited from its import. `test_break_during_a_restoration_ends_only_caching` |
 | A file's master is suspected or degraded during the restoration, which then fails: 1 to 7 of 300 handles | The restoration has withdrawn the guard's copies, and a master whose counter has changed discards its own | Open |
 | A colleague renames the directory above a persistent handle's file within its 12 s, and the handle is lost | A dead node's use of its directories ends with it, and a guard protects only its file's record | Open |
 
-**Open.** For the second row, the holders would have to keep their copies, marked with the restoring open, instead of discarding them. That was not built. For the third, a guard would need a hold in each directory's record.
+**Open.** For the third row, the holders would have to keep their copies, marked with the restoring open, instead of discarding them. That was not built. For the fourth, a guard would need a hold in each directory's record.
 
 **Expected failures.** `RestorationTest.HandlesAreRestoredWhileTheirMasterIsSuspected` and `PersistentHandleSurvivesARenameOfItsDirectory`.

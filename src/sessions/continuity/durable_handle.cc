@@ -100,9 +100,11 @@ bool DurableHandle::IsAwaited(Time now) const {
     const locking::ShareMode mode = claim->open.mode;
     const bool is_only_writer = HasAny(mode.access, locking::Access::kWrite) &&
                                 !HasAny(mode.share, locking::Access::kWrite);
-    // Its client's reconnection of another handle has restored it, and is about to name this one.
+    // Its client is reconnecting it, or another handle of its lease and then this one.
+    const bool is_being_restored =
+        phase == Phase::kImported && claim->transfer && claim->transfer->orphan_id != 0;
     const bool is_just_restored = has_restored_lease && has_moved;
-    return (may_cache_locks || is_only_writer || is_just_restored) &&
+    return (may_cache_locks || is_only_writer || is_being_restored || is_just_restored) &&
            (!disconnection_time ||
             now < *disconnection_time + std::min(kShortGracePeriod, GetGracePeriod()));
   }

@@ -129,6 +129,23 @@ def test_handle_with_300_locks_survives_a_crash(fresh_cluster, connect_leasing):
     assert statuses == [Status.LOCK_NOT_GRANTED] * 300 + [Status.SUCCESS]
 
 
+def test_break_during_a_restoration_ends_only_caching(start_slow_cluster, connect_leasing):
+    cluster, storage = start_slow_cluster(3)
+    old_client, other = connect_leasing(cluster, 0), connect_leasing(cluster, 2)
+    handle = old_client.open_durable("file", "RH")
+    wait_for_backups(old_client, [handle])
+    file_id = other.open_file("file")
+    cluster.kill_node(0)
+    client = connect_leasing(cluster, 1)
+    with storage.add_rule("fsync", path="data/file", block=True, max_count=1) as rule:
+        client.send_open("file", key=handle.key, DHnC=handle.file_id)
+        rule.wait_until_blocked()
+        assert other.lock_range(file_id) == Status.SUCCESS
+    restored = client.receive_open()
+    assert restored.status == Status.SUCCESS
+    assert restored.caching == "" or client.receive_break().retained == ""
+
+
 def test_undeleted_handle_survives_its_node(fresh_cluster, connect_leasing):
     old_client = connect_leasing(fresh_cluster, 0)
     handle = old_client.open_durable("file", access="rwd")

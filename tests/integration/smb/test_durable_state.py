@@ -103,8 +103,9 @@ def test_handle_that_a_plain_sibling_has_renamed_survives_its_node(fresh_cluster
     assert client.reconnect_handle("file", handle).status == Status.SUCCESS
 
 
+@pytest.mark.parametrize("path", ["file", "new"])
 def test_handle_survives_a_crash_after_another_clients_rename(
-        fresh_cluster, connect_leasing, connect):
+        fresh_cluster, connect_leasing, connect, path):
     old_client = connect_leasing(fresh_cluster, 0)
     handle = old_client.open_durable("file", "RH")
     with ThreadPoolExecutor() as executor:
@@ -113,7 +114,7 @@ def test_handle_survives_a_crash_after_another_clients_rename(
         rename.result()
     fresh_cluster.kill_node(0)
     client = connect_leasing(fresh_cluster, 1)
-    assert client.reconnect_handle("file", handle).status == Status.SUCCESS
+    assert client.reconnect_handle(path, handle).status == Status.SUCCESS
 
 
 def test_handle_with_300_locks_survives_a_crash(fresh_cluster, connect_leasing):

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from administration.helpers import query_cli, select_fields
+from expected_failure import expect_failure, known_issue
 from local_cluster import wait_until
 from smb.leasing_client import Handle, LeasingClient
 from smb.raw_client import (EXCLUSIVE, FAIL_IMMEDIATELY, UNLOCK, Command, SigningClient, Status,
@@ -132,6 +133,13 @@ def test_waiters_get_the_locks_of_a_client_that_does_not_return(
     assert {other.lock_range(file_id) for file_id in file_ids[6:]} == {Status.LOCK_NOT_GRANTED}
 
 
+def send_replacing_rename(client, file_id, path):
+    name = encode_text(path)
+    client.send_request(Command.SET_INFO, struct.pack(
+        "<HBBIH6x16s?15xI", 33, 1, RENAME_CLASS, 20 + len(name), 96, file_id, True, len(name)
+    ) + name)
+
+
 def test_rename_that_awaits_a_restoration_ends_only_handle_caching(
         available_cluster, connect_persistent):
     old_client = connect_persistent(available_cluster, 0)
@@ -141,9 +149,7 @@ def test_rename_that_awaits_a_restoration_ends_only_handle_caching(
     available_cluster.kill_node(0)
     wait_until(lambda: len(available_cluster.get_active_node_ids()) == 2)
     for path, file_id in file_ids.items():
-        name = encode_text(f"{path}.new")
-        renamer.send_request(Command.SET_INFO, struct.pack(
-            "<HBBIH6x16s16xI", 33, 1, RENAME_CLASS, 20 + len(name), 96, file_id, len(name)) + name)
+        send_replacing_rename(renamer, file_id, f"{path}.new")
     client = connect_persistent(available_cluster, 1)
     for path, handle in handles.items():
         restored = client.reconnect_persistent(path, handle)
@@ -152,6 +158,27 @@ def test_rename_that_awaits_a_restoration_ends_only_handle_caching(
             notification = client.receive_break()
             assert (notification.key, notification.retained) == (handle.key, "R")
             client.acknowledge_break(notification)
+
+
+@known_issue
+def test_reconnection_does_not_await_a_rename_to_its_former_name(
+        available_cluster, connect_persistent):
+    handle, _ = connect_persistent(available_cluster, 0).open_persistent("file")
+    renamer = connect_persistent(available_cluster, 2)
+    file_id = renamer.open_file("file", "d")
+    send_replacing_rename(renamer, file_id, "new")
+    assert renamer.receive_final_response().status == Status.SUCCESS
+    assert renamer.close_file(renamer.open_file("file")) == Status.SUCCESS
+    available_cluster.kill_node(0)
+    crash_time = time.monotonic()
+    wait_until(lambda: len(available_cluster.get_active_node_ids()) == 2)
+    send_replacing_rename(renamer, file_id, "file")
+    time.sleep(2)
+    client = connect_persistent(available_cluster, 1)
+    client.socket.settimeout(30)
+    status = client.reconnect_persistent("file", handle).status
+    with expect_failure():
+        assert status == Status.SUCCESS and time.monotonic() - crash_time < 8
 
 
 def lock_alternate_bytes(client, file_id, first_offset, lock_count):

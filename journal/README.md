@@ -188,3 +188,4 @@ figures can be old; [the developers' pages](../docs/internals/README.md) describ
 - [The release check of 0.4.0](release-check-0.4.md)
 - [Review of the changed tests, before release 0.5](review-of-changed-tests-0.5.md)
 - [Promises that had become weaker in 0.4.0](weakened-promises.md)
+- [The independent check before release 0.5](independent-check-0.5.md)

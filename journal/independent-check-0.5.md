@@ -62,7 +62,7 @@ Most of the first tester's reports are documented losses in multiple failures, w
 | 3 | A replayed creation collided | Known: directories, and a handle that is not persistent |
 | 3 | A disconnected directory's handles ended in the mixed cluster | Probably the bug of 0.4.0 |
 | 2 | Handles lost in one failure | The write during a restoration, above |
-| 2 | Two persistent handles of one file, moved 4 s earlier, lost their lock 7 s after a crash. A second node was paused between that eviction and the death | **Unexplained.** That run counted two `durable.lost.unguarded`. Three directed trials with 180 handles did not repeat it |
+| 2 | Two persistent handles of one file, moved 4 s earlier, lost their lock 7 s after a crash. A second node was paused between that eviction and the death | **Unexplained.** That run counted two `durable.lost.unguarded`. The paused node had just requested that lock, so the guards probably awaited its validation, and ended with its death. Three directed trials with 180 handles did not repeat it |
 | 2 | A lock request was overtaken before its interim answer | Not traced |
 | 1 | An open waited 15.9 s for a persistent handle's break | Its node failed three times meanwhile; not traced |
 | 1 | A ban exited with 11 | The load predates that exit code |

@@ -33,3 +33,14 @@ A reviewer who had not written a fix checked whether each test that it changed i
 |---|---|
 | `ReadsBackViewAndAddresses`, without its check that `temporary/` is empty | Weaker, now restored. Its successor covered batches and lost proposals, but no longer an address assignment or a second view beside an evicted node. Both keep their names, so the test now lists them, and demands that compaction removes them |
 | `FewOfManyMembersProposeWhileAppendsAreSlow`, `LaterMemberReplacesTheMasterIfTheFirstFourCannotAppend` | Removed with [the limit](bugs/rank-delay-postpones-release.md) that they tested. The successor of the second is stricter: 22 members cannot append instead of four |
+
+## Durable handles
+
+| Test | Verdict |
+|---|---|
+| `PersistentLocksPrecedeTheirWaitersWhileTheirNodeRejoins` and `HandlesSurviveAChangeAndACrashDuringAReturn` | Stricter. Each demands the result whose absence it expected, with the same scenario |
+| `test_handle_with_300_locks_survives_a_crash` | Stricter. It no longer waits 5 s before the crash, and it checks each lock |
+| `test_handle_survives_a_crash_after_another_clients_rename` | Weaker, now restored: it reconnected only by the old name instead of the new one, and now does both. It no longer waits 5 s |
+| `test_persistent_creation_is_replayed_after_a_crash` | Stricter: a second crash point, and another create's replay must collide. It checked no attribute, and so missed a regression |
+| `HandleSurvivesACrashAtAnyStepOfAnotherClientsRename` | Stricter: three times the crash times and the handles |
+| `HandlesSurviveABreakAndACrashDuringTheMove` | New, and narrower than its name: only persistent handles get the break |

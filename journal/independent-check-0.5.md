@@ -42,7 +42,9 @@ FUSE has a mount per node and 0.5 to 3 ms per call. The *mixed* cluster was crea
 | Second | d3c4500b | tmpfs | 5, 6 | 2 | 122 | 833,696 | 5 |
 | Second | d3c4500b; with the first two fixes | FUSE | 5 | 2 | 73 | 693,241 | 44 |
 | Second | d3c4500b | tmpfs | 6, mixed | 1 | 67 | 342,957 | 9 |
-| | | | | **30** | 1,499 | 9,762,229 | |
+| Second | With all four fixes | FUSE | 5 | 1 | 20 | 250,648 | 1 |
+| Second | With all four fixes | tmpfs | 5 | 1 | 25 | 310,692 | 0 |
+| | | | | **32** | 1,544 | 10,323,569 | |
 
 The second tester also ran directed sweeps:
 
@@ -50,16 +52,17 @@ The second tester also ran directed sweeps:
 |---|---|---|
 | Concurrent lock requests on handles with about 256 or more locks, with moves, pauses and joins, on tmpfs and FUSE | 37 crashes, 148 handles, 158,840 requests | No handle was lost, and each had exactly its locks. Two replays of an unlock of a range that was not held succeeded |
 | Upgrades to write caching beside colleagues' opens, writes and renames | 83 crashes, 20 of them in a mixed cluster; 4,980 handles | No write caching beside a colleague's handle, no stale cache, and no handle of another file. Persistent handles were lost by the two bugs with renames, and one in a move of the mixed cluster. The other losses were not traced |
+| Orphans with a timeout of 2 s, beside restorations | 1 crash, 30 orphans | All had expired 11 s after the last restoration |
 | A rename and a stop beside a paused node whose fence fails | 1 | The renames took 0.4 s instead of 0.1 s, and the stop 15 s instead of 5 s |
 
 ## The reports
 
-Most of the first tester's reports are documented losses in multiple failures, which were sampled and not all traced. The second tester's 58 are:
+Most of the first tester's reports are documented losses in multiple failures, which were sampled and not all traced. The second tester's 59 are:
 
 | Count | Report | Explanation |
 |--:|---|---|
 | 44 | Handles lost in two failures within 3 s of their change, or in a failure during their restoration | Documented; not traced one by one |
-| 3 | A replayed creation collided | Known: directories, and a handle that is not persistent |
+| 4 | A replayed creation collided | Known: directories, and a handle that is not persistent |
 | 3 | A disconnected directory's handles ended in the mixed cluster | Probably the bug of 0.4.0 |
 | 2 | Handles lost in one failure | The write during a restoration, above |
 | 2 | Two persistent handles of one file, moved 4 s earlier, lost their lock 7 s after a crash. A second node was paused between that eviction and the death | **Unexplained.** That run counted two `durable.lost.unguarded`. The paused node had just requested that lock, so the guards probably awaited its validation, and ended with its death. Three directed trials with 180 handles did not repeat it |
@@ -69,7 +72,7 @@ Most of the first tester's reports are documented losses in multiple failures, w
 
 ## Gaps
 
-- Not run: the Linux client, CephFS, NFS, direct changes on the storage, total outages, `finalize-upgrade` under load, storage without extended attributes, the expiry of orphans, and the promises outside the core.
+- Not run: the Linux client, CephFS, NFS, direct changes on the storage, total outages, `finalize-upgrade` under load, storage without extended attributes, and the promises outside the core.
 - The checker allows every loss of a deny-all handle on FUSE that is not persistent, because the load never flushes one.
 - The kernel lacks `netem`, so short pauses stood in for latency.
 - While an orphan has 65,000 locks, each operation on its file takes its master 8 ms. A burst of 1,500 delayed other files' requests by up to 1 s.

@@ -78,6 +78,18 @@ bool CacheModel::HasOtherRequestSince(const ClientCache& cache, Duration time) c
   });
 }
 
+bool CacheModel::HasLockRestorationSince(const ClientCache& cache, Duration time) const {
+  return std::ranges::any_of(caches_, [&](const ClientCache& other) {
+    const auto can_have_orphaned_handle = [&](Daemon& daemon) {
+      const Duration death_time = daemon.GetHistory().death_time;
+      return death_time != kNever && other.grant_time <= death_time &&
+             death_time <= other.lock_reconnection_end_time;
+    };
+    return &other != &cache && other.lock_reconnection_end_time >= time &&
+           std::ranges::any_of(cluster_.GetDaemons(), can_have_orphaned_handle);
+  });
+}
+
 void CacheModel::CheckLock(const ClientCache& cache) {
   if (cache.is_lock_bypassed && cache.IsProtected(GetTime()))
     cluster_.ReportViolation(fmt::format("a read has bypassed a handle's lock: path={}", path_));

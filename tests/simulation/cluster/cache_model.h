@@ -26,6 +26,8 @@ struct ClientCache {
   int request_count = 0;          // In progress.
   Duration request_end_time{};    // Of the latest.
   bool is_lock_bypassed = false;  // Another client has read its range in one of them.
+  // Of the latest reconnection that can have included a lock. It is kNever during that request.
+  Duration lock_reconnection_end_time = Duration::min();
 };
 
 // Checks the promises of leases on one file, whose data is the index of its latest write:
@@ -48,6 +50,8 @@ class CacheModel {
   // For the requests of the clients that have no cache.
   records::ScopedLock TrackRequest() { return TrackRequest(caches_.front()); }
   bool HasOtherRequestSince(const ClientCache& cache, Duration time) const;
+  // Returns true if a client other than that of `cache` can have restored a lock since `time`.
+  bool HasLockRestorationSince(const ClientCache& cache, Duration time) const;
 
   // Returns the write's index. A truncation is a write too. `writer` is null without a lease.
   std::size_t StartWrite(const ClientCache* writer, bool is_cached);

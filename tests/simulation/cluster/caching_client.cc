@@ -48,6 +48,21 @@ Duration GetSilenceTime(const Cluster& cluster, Daemon* daemon) {
   return time;
 }
 
+// Returns true if a node can have been silent for 15 s without being dead at `request_time`. Only
+// then may a lock that does not wait get kRetry.
+bool HasOverdueDeath(Cluster& cluster, Duration request_time) {
+  const Duration deadline = cluster.GetSimulation().GetTime() - 14s;  // Clock rates differ by 7%.
+  const auto is_overdue = [&](Daemon& daemon) {
+    return daemon.GetHistory().death_time >= request_time - kMaxMessageDelay &&
+           GetSilenceTime(cluster, &daemon) <= deadline;
+  };
+  const auto delays_eviction = [&](const Fault& fault) {
+    return fault.violates_assumption && fault.end_time >= deadline;
+  };
+  return std::ranges::any_of(cluster.GetDaemons(), is_overdue) ||
+         std::ranges::any_of(cluster.GetFaults(), delays_eviction);
+}
+
 }  // namespace
 
 CachingClient::CachingClient(Cluster& cluster, Scheduler& scheduler, CacheModel& model,
@@ -209,6 +224,8 @@ Task<bool> CachingClient::Reconnect() {
   if (co_await Connect() != Status::kSuccess) co_return false;
   reconnection_time_ = simulation_.GetTime();
   cluster_.GetLogger().debug("caching client {}: reconnecting", index_);
+  const bool may_have_lock = has_lock_ || !is_lock_request_answered_ || may_have_write_lock_;
+  if (may_have_lock) cache_.lock_reconnection_end_time = kNever;
   const Status status = co_await CallOnNode([this]() -> Task<Status> {
     const auto opened = co_await session_->GetDurableOpener().Reconnect(
         kTreeId, model_.GetPath(), {.handle_id = handle_id_, .lease_key = request_.key});
@@ -229,11 +246,9 @@ Task<bool> CachingClient::Reconnect() {
     }
     const bool has_moved = FindHandle(*daemon_) != previous_handle_.lock();
     // The restoration of another client's lock breaks read caching, and closes no handle.
-    const auto is_dead = [](Daemon& daemon) { return daemon.GetHistory().death_time != kNever; };
-    const bool may_follow_restoration = std::ranges::any_of(cluster_.GetDaemons(), is_dead) &&
-                                        model_.HasOtherRequestSince(cache_, loss_time_);
     const bool can_lose_caching = IsAwaited() || is_only_writer_ || has_moved ||
-                                  !is_lock_request_answered_ || may_follow_restoration;
+                                  !is_lock_request_answered_ ||
+                                  model_.HasLockRestorationSince(cache_, loss_time_);
     is_drained_ = false;
     // Write caching stays, and its break is sent again. Other caching can have ended.
     const Caching caching = opened->lease ? opened->lease->caching : Caching::kNone;
@@ -252,6 +267,7 @@ Task<bool> CachingClient::Reconnect() {
     model_.CheckRestoredCache(cache_, loss_time_);
     co_return Status::kSuccess;
   });
+  if (may_have_lock) cache_.lock_reconnection_end_time = simulation_.GetTime();
   if (status != Status::kSuccess) co_return false;
   if (!is_lock_request_answered_) {
     --lock_request_count_;
@@ -348,14 +364,11 @@ std::set<NodeId> CachingClient::ListAbsentNodes(std::span<Daemon* const> failure
 }
 
 bool CachingClient::HasCopiesAtEachFailure(std::span<Daemon* const> failures) const {
-  std::set<NodeId> crashed_nodes;
-  for (Daemon* daemon : failures) {
-    if (daemon->GetHistory().is_stopping) return false;
-    crashed_nodes.insert(daemon->GetId());
-  }
+  std::set<NodeId> failed_nodes;
+  for (const Daemon* daemon : failures) failed_nodes.insert(daemon->GetId());
   const auto is_present = [this](NodeId node) { return presence_.IsPresent(node); };
-  if (failures.empty() || crashed_nodes.size() == cluster_.GetNodeIds().size() ||
-      ListAbsentNodes(failures) != crashed_nodes ||
+  if (failures.empty() || failed_nodes.size() == cluster_.GetNodeIds().size() ||
+      ListAbsentNodes(failures) != failed_nodes ||
       !std::ranges::all_of(cluster_.GetNodeIds(), is_present)) {
     return false;
   }
@@ -411,10 +424,13 @@ Task<Status> CachingClient::ChangeLock(std::uint64_t offset, std::uint32_t flags
     change_time_ = simulation_.GetTime();
     co_return version ? Status::kSuccess : version.error();
   };
+  const Duration request_time = simulation_.GetTime();
   Status status = co_await CallOnNode(send_request);
-  // A failing fence has ended its wait, without an effect.
-  while (status == Status::kRetry && flags == kLock && IsConnected())
+  while (status == Status::kRetry && flags == kLock && IsConnected()) {
+    if (!HasOverdueDeath(cluster_, request_time))
+      cluster_.ReportViolation(fmt::format("a lock got RETRY too early: client={}", index_));
     status = co_await CallOnNode(send_request);
+  }
   co_return status;
 }
 
@@ -510,6 +526,7 @@ Task<> CachingClient::WriteUnderLock() {
     std::ignore = co_await SendWrite(model_.StartWrite(&cache_, /*is_cached=*/false));
     std::ignore = co_await ChangeLock(0, kUnlock);
   }
+  may_have_write_lock_ |= !IsConnected();
 }
 
 Task<Status> CachingClient::SendWrite(std::size_t index) {

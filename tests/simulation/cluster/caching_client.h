@@ -87,7 +87,8 @@ class CachingClient final : NodeClient {
   bool is_only_writer_ = false;            // Its handle is awaited for a short time.
   std::optional<std::uint32_t> grant_id_;  // Of a Linux writer that has got write caching.
   std::uint32_t lock_request_count_ = 0;
-  bool has_lock_ = false;  // Beyond the data, and as its latest request has asked.
+  bool has_lock_ = false;             // Beyond the data, and as its latest request has asked.
+  bool may_have_write_lock_ = false;  // A disconnection has interrupted WriteUnderLock.
   bool is_lock_request_answered_ = true;
   std::optional<records::Caching> unanswered_break_;
   std::optional<std::size_t> cached_write_;

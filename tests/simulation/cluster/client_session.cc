@@ -325,7 +325,6 @@ Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisit
                                request.has_set_info() || request.has_rename() ||
                                request.has_hard_link() || request.has_close() ||
                                request.has_tree_disconnect() || request.has_logoff();
-  const Duration error_start_time = can_report_loss ? Duration::zero() : simulation_.GetTime();
   const Duration request_time = simulation_.GetTime();
   const std::uint64_t request_id = connection_.GetNextRequestId();
   proto::Response response = co_await connection_.Call(request, acquisition);
@@ -335,8 +334,12 @@ Task<proto::Response> ClientSession::Call(Request request, Acquisition* acquisit
   }
   const bool is_replaced = GetStatus(response) == kDeletePending && CanUseReplacedFile(request);
   if (request.has_close()) replaceable_files_.erase(request.close().handle_id());
-  const bool has_injected_error = IsStorageError(GetStatus(response)) &&
-                                  cluster_.GetShareFaults().HasErrorSince(error_start_time);
+  // Another session's handle can remember a lost write. Any other error concerns only this one's.
+  const ShareFaults& faults = cluster_.GetShareFaults();
+  const bool has_injected_error =
+      IsStorageError(GetStatus(response)) &&
+      (can_report_loss ? faults.HasErrorSince(start_time_) || faults.HasWriteErrorSince({})
+                       : faults.HasErrorSince(request_time));
   // Beside a late fence, a forced move fails a deletion that it cannot withdraw.
   const bool is_interrupted =
       (request.has_close() || request.has_remove() || request.has_tree_disconnect()) &&

@@ -1,6 +1,5 @@
-#include <map>
+#include <set>
 
-#include "simulation/cluster/acknowledged_removal.h"
 #include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {
@@ -30,9 +29,8 @@ class DeletionWorkload final : public Workload {
   }
 
   Task<> CheckFinalState(ClientSession& /*session*/) override {
-    for (const auto& [index, removal] : removals_) {
-      if (!removal.MayBeUndone() &&
-          simulation_.GetVolume().FindInode(GetStoragePath(GetPath(index))))
+    for (const std::size_t index : deleted_indexes_) {
+      if (simulation_.GetVolume().FindInode(GetStoragePath(GetPath(index))))
         cluster_.ReportViolation("a deleted file is still stored: path=" + GetPath(index));
     }
     co_return;
@@ -42,9 +40,8 @@ class DeletionWorkload final : public Workload {
   static std::string GetPath(std::size_t index) { return fmt::format("deleted/{}", index); }
 
   Task<> DeleteFile(ClientSession& session, std::size_t index) {
-    const AcknowledgedRemoval removal(cluster_);
     const Status status = co_await session.RemovePath(GetPath(index));
-    if (status == Status::kSuccess) removals_.emplace(index, removal);
+    if (status == Status::kSuccess) deleted_indexes_.insert(index);
     if (index != next_index_) co_return;
     ++next_index_;
     is_created_ = false;
@@ -59,12 +56,12 @@ class DeletionWorkload final : public Workload {
   }
 
   Task<> CheckStat(sessions::SessionPointer session, std::size_t index) {
-    const bool is_deleted = removals_.contains(index);
+    const bool is_deleted = deleted_indexes_.contains(index);
     const std::string path = GetPath(index);
     const files::OpenOptions options;
     const auto snapshot = co_await session->GetOperations().CallOnTree(
         sessions::TreeId{ClientSession::kTreeId}, &files::FileService::TakeSnapshot, path, options);
-    if (snapshot && is_deleted && !removals_.at(index).MayBeUndone())
+    if (snapshot && is_deleted)
       cluster_.ReportViolation(fmt::format("a stat has found a deleted file: path={}", path));
   }
 
@@ -73,7 +70,7 @@ class DeletionWorkload final : public Workload {
   Random& random_;
   std::size_t next_index_ = 0;
   bool is_created_ = false;  // A client has begun to create the file with `next_index_`.
-  std::map<std::size_t, AcknowledgedRemoval> removals_;  // By index.
+  std::set<std::size_t> deleted_indexes_;
 };
 
 }  // namespace

@@ -4,7 +4,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "namespace/transactions/removed_entries.h"
-#include "simulation/cluster/acknowledged_removal.h"
 #include "simulation/cluster/workload.h"
 
 namespace godwit::simulation {
@@ -35,8 +34,8 @@ class DocumentWorkload final : public Workload {
   }
 
   Task<> CheckFinalState(ClientSession& session) override {
-    for (const auto& [path, removal] : removals_) {
-      if (!removal.MayBeUndone() && simulation_.GetVolume().FindInode(GetStoragePath(path)))
+    for (const std::string& path : removed_paths_) {
+      if (simulation_.GetVolume().FindInode(GetStoragePath(path)))
         cluster_.ReportViolation("a renamed or deleted name has returned: path=" + path);
     }
     co_await ReadDocument(session);
@@ -94,12 +93,11 @@ class DocumentWorkload final : public Workload {
       co_return;
     }
 
-    const AcknowledgedRemoval removal(cluster_);
     const Duration rename_time = simulation_.GetTime();
     const bool is_renamed =
         co_await ReplaceDocument(content, session.RenamePath(temporary_path, kDocumentPath, true));
     if (!is_renamed && co_await session.RemovePath(temporary_path) != Status::kSuccess) co_return;
-    removals_.emplace(temporary_path, removal);
+    removed_paths_.push_back(temporary_path);
     // After a power loss, which ends the session, the name is stored until its intent's replay.
     const auto has_temporary_name = [&] {
       return !session.IsLost() && simulation_.GetVolume().FindInode(GetStoragePath(temporary_path));
@@ -165,7 +163,7 @@ class DocumentWorkload final : public Workload {
   Cluster& cluster_;
   Simulation& simulation_;
   int save_count_ = 0;
-  std::map<std::string, AcknowledgedRemoval> removals_;  // By path.
+  std::vector<std::string> removed_paths_;
   std::array<PrivateDocument, kPrivateDocumentCount> private_documents_;
   std::size_t next_private_index_ = 0;
   std::map<std::string, Duration> confirmation_times_;  // Of each content's rename.

@@ -272,13 +272,21 @@ TEST_F(CheckerTest, FailureEndsNoSessionThatAnswersAfterTheNodeHasStopped) {
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
 }
 
-TEST_F(CheckerTest, NativeSessionCanEndWithTheNodeAtWhichItBegan) {
+TEST_F(CheckerTest, NativeSessionEndsWithItsFirstNodeOnlyAfterAMoveToIt) {
   AddOperation(0, 10, 11, {.kind = kFlush}).node = NodeId{1};
   AddOperation(0, 20, 40, {.kind = kFlush}, Status::kSessionLost);
   faults.push_back({ToTime(30), ToTime(30), {NodeId{2}}});
   EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
   faults.back().nodes = {NodeId{0}};
+  EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  faults.insert(faults.begin(),
+                {.end_time = ToTime(25), .is_move = true, .destination = NodeId{0}});
   EXPECT_THAT(GetViolatedRules(), IsEmpty());
+  // That move precedes the last answer, or is the failback after the node's restart.
+  for (const int end_time : {5, 2000}) {
+    faults.front().end_time = ToTime(end_time);
+    EXPECT_THAT(GetViolatedRules(), ElementsAre("session_lost_without_fault"));
+  }
 }
 
 TEST_F(CheckerTest, PlannedStopEndsOnlySmbSessions) {

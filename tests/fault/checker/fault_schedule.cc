@@ -53,6 +53,8 @@ Fault ParseFault(const std::string& line) {
       fault.is_recovery = value.as_bool();
     } else if (key == "is_move") {
       fault.is_move = value.as_bool();
+    } else if (key == "destination") {
+      fault.destination = NodeId{value.to_number<uint16_t>()};
     } else if (key != "name") {
       throw std::invalid_argument(fmt::format("unknown key {:?}", std::string(key)));
     }

@@ -39,6 +39,7 @@ struct Fault {
   Time stop_time = kNever;
   bool is_recovery = false;
   bool is_move = false;
+  std::optional<NodeId> destination;
   std::set<NodeId> evicted_nodes;
   std::optional<std::set<std::size_t>> addresses;
 };

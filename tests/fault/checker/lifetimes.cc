@@ -20,6 +20,20 @@ void LimitBounds(EndBounds& bounds, const EndBounds& limit) {
   bounds.latest = std::min(bounds.latest, limit.latest);
 }
 
+// A native session returns to the node at which it began, possibly while its request waits. Returns
+// true if `fault` fails that node, and a move to it has ended since `answer_time`.
+bool MayFailAfterReturn(const FaultSchedule& faults, const Fault& fault,
+                        const Operation& connection, Time answer_time) {
+  // The source logs an interrupted move when its destination is declared dead.
+  constexpr Duration kMaxLogDelay = 1s;
+  const auto is_return = [&](const Fault& move) {
+    return move.destination == connection.node && answer_time <= move.end_time &&
+           move.end_time <= fault.end_time + kMaxLogDelay;
+  };
+  return connection.protocol == Protocol::kNative && fault.nodes.contains(connection.node) &&
+         std::ranges::any_of(faults, is_return);
+}
+
 EndBounds GetSessionEnd(const SessionSummary& session, const std::string& process_name,
                         const FaultSchedule& faults, Report& report) {
   const Operation& answered = *session.last_answered;
@@ -36,7 +50,8 @@ EndBounds GetSessionEnd(const SessionSummary& session, const std::string& proces
   for (const Fault& fault : faults) {
     const bool is_client_failure = fault.clients.contains(process_name);
     if (!is_client_failure &&
-        !MayFailSessionNode(faults, fault, *session.connection, answered.node)) {
+        !MayFailSessionNode(faults, fault, *session.connection, answered.node) &&
+        !MayFailAfterReturn(faults, fault, *session.connection, answered.send_time)) {
       continue;
     }
     if (!fault.AffectsInterval(answered.send_time, loss_time)) continue;
@@ -133,8 +148,6 @@ bool ProvesSessionExists(const Operation& operation) {
 bool MayFailSessionNode(const FaultSchedule& faults, const Fault& fault,
                         const Operation& connection, NodeId node) {
   const bool is_smb = connection.protocol == Protocol::kSmb;
-  // A native session returns to the node at which it began, possibly while its request waits.
-  if (!is_smb && fault.nodes.contains(connection.node)) return true;
   if (!connection.can_move)
     return fault.nodes.contains(node) || (is_smb && fault.smb_nodes.contains(node));
   // An SMB session stays on the node that has its address.

@@ -11,7 +11,7 @@ from .programs import read_boot_clock
 POLL_INTERVAL = 0.1
 RECOVERY_PATTERN = re.compile(r" (view: generation=|suspecting node |recovery complete: )")
 VIEW_PATTERN = re.compile(r" view: generation=(\d+) .* evicted=\[(.*)\]")
-MOVE_PATTERN = re.compile(r" (handed sessions over: |releasing public address )")
+MOVE_PATTERN = re.compile(r" (?:handed sessions over: destination=(\d+)|releasing public address )")
 ADDRESS_PATTERN = re.compile(r" took public address (\S+)")
 
 # A move is logged at its end, which follows its start by at most the handover's timeout.
@@ -109,8 +109,9 @@ def list_evictions(events):
 def list_moves(events):
     return [
         make_move("move", event.start_ns - MAX_MOVE_TIME_NS, event.end_ns)
+        | ({"destination": int(match[1])} if match[1] else {})
         for event in events
-        if MOVE_PATTERN.search(event.line)
+        if (match := MOVE_PATTERN.search(event.line))
     ]
 
 

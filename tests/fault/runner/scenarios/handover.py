@@ -48,6 +48,20 @@ def terminate_nodes(experiment):
     check_connection_moves(experiment)
 
 
+@register_scenario("rolling-restart-fixed-smb")
+def terminate_nodes_with_fixed_smb_sessions(experiment):
+    """Each node in turn gets SIGTERM, and closes the SMB sessions at its fixed address."""
+    for node in experiment.nodes:
+        observer, pid = experiment.choose_node(node), node.get_pid()
+        with experiment.record_fault("SIGTERM", smb_nodes=[node.id]):
+            node.send_signal(signal.SIGTERM)
+            time.sleep(6)  # The stop waits for the locks that the SMB sessions never release.
+            experiment.cluster.run_cli(observer, "node", "drain", node.id, "--force", check=False)
+            wait_until(lambda: node.get_pid() != pid, "the exit")
+        experiment.cluster.run_cli(observer, "node", "enable", node.id)
+        experiment.wait_until_settled()
+
+
 def check_connection_moves(experiment):
     logs = "".join((node.directory / "godwitd.log").read_text() for node in experiment.nodes)
     move_counts = re.findall(r"handed SMB connections over: .* connection_count=(\d+)", logs)

@@ -2,7 +2,7 @@
 
 import copy
 
-from continuity_checker import change_each
+from continuity_checker import change_each, may_cause_retry
 from promise_checker import RELEASE_DEADLINE, Report
 
 # (rule, name of an event, an example of a forbidden value)
@@ -43,10 +43,10 @@ def check_replays(operations, files, faults, report):
     for each in operations:
         if not hasattr(each, "expected_status") or not each.answered or each.answered > end_time:
             continue
-        is_in_fault = any(
-            fault.start <= each.answered and each.sent <= fault.end for fault in faults)
+        is_in_fault = any(fault.start <= each.answered and each.sent <= fault.end
+                          for fault in faults if fault.name != "suspicion")
         report.counts["answers beside replays checked"] += 1
-        if each.status == "RETRY" and is_in_fault:
+        if each.status == "RETRY" and any(may_cause_retry(fault, each, 0) for fault in faults):
             report.counts["RETRY beside a fault"] += 1
         elif each.status != each.expected_status:
             report.add_violation("replay_changed_status", each)

@@ -209,7 +209,7 @@ def parse_arguments():
     parser.add_argument("--fencing", choices=["process", "command", "resume"], default="process")
     parser.add_argument("--episodes", nargs="+", help="those of check_promises.py, and more")
     parser.add_argument("--once", action="store_true",
-                        help="runs each episode once, in order, and omits the mutations")
+                        help="runs each episode once, in order")
     parser.add_argument("--fuse", action="store_true",
                         help="gives each node a mount that blocks calls, and a fence agent")
     parser.add_argument("--cephfs", action="store_true", help="gives each node a ceph-fuse mount")
@@ -388,10 +388,13 @@ def main():
     mutations = checker.MUTATIONS + (
         [continuity_checker.RECYCLE_BIN_MUTATION] if arguments.recycle_bin else [])
     mutations += channel_checker.MUTATIONS if arguments.channels else []
-    mutations = [] if arguments.once else mutations  # A short run can lack a suitable history.
     report, undetected_rules = continuity_checker.check_history(
         operations, stored_files, faults, checker.CHECKS_BY_ROLE | channel_checker.CHECKS_BY_ROLE,
         mutations)
+    # A short run can lack a suitable history for some mutations.
+    if arguments.once and len(undetected_rules) <= len(mutations) // 4:
+        print(f"mutations without a suitable history: {undetected_rules}")
+        undetected_rules = []
     if arguments.channels:
         undetected_rules += channel_checker.check_channels(sessions, report)
     if checker is not continuity_checker:

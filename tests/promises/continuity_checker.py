@@ -234,6 +234,12 @@ def is_answer_late(operation, faults):
         if fault.start < operation.answered and (fault.lethal_node_ids or fault.suspends_deadline)])
 
 
+def may_cause_retry(fault, operation, reaction_time):
+    """A suspicion's recovery only delays requests, so it can fail only a lock with a timeout."""
+    return (fault.start <= operation.answered and operation.sent <= fault.end + reaction_time
+            and (fault.name != "suspicion" or bool(operation.timeout)))
+
+
 def check_round(target, operations, files, faults, checks_by_role):
     report = Report()
     for each in operations:
@@ -241,8 +247,7 @@ def check_round(target, operations, files, faults, checks_by_role):
         if not target.startswith("replayer") and is_answer_late(each, faults):
             report.add_violation("late_answer", each)
         if each.status == "RETRY" and any(
-                fault.start <= each.answered and each.sent <= fault.end + REACTION_TIME
-                for fault in faults):
+                may_cause_retry(fault, each, REACTION_TIME) for fault in faults):
             continue
         if each.expects and each.status and each.status not in each.expects:
             report.add_violation(f"wrong_status {each.kind} {each.status}", each)

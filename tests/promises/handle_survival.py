@@ -43,7 +43,9 @@ def explain_failure(attempts, faults, concurrent_faults, backup_time, change_tim
         return "conflict"
     if len(failed_ids) > MAX_FAILED_NODE_COUNT or len(failed_ids) >= failures[0].node_count:
         return f"failure of all or over {MAX_FAILED_NODE_COUNT} nodes"
-    has_packet_loss = any(fault.name == "packet loss" for fault in concurrent_faults)
+    has_packet_loss = any(
+        fault.name == "packet loss" and fault.start <= backup_time + BACKUP_DELAY
+        and backup_time <= fault.end for fault in concurrent_faults)
     if not handle.is_persistent and (
             backup_time > failure_time - BACKUP_DELAY - has_packet_loss * RESEND_DELAY):
         return "failure before the backup"

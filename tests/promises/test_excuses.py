@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from continuity_checker import is_answer_late
+from continuity_checker import is_answer_late, may_cause_retry
 from handle_survival import KNOWN_ISSUE, explain_failure, explain_timeout
 from promise_checker import Report, bound_sessions, has_order_of_arrival
 from promise_clients import SessionRecord
@@ -45,6 +45,22 @@ def test_unchanged_handle_must_survive_three_failures(other_faults, change_time,
     attempts = [SimpleNamespace(reconnects=handle, sent=103, answered=104)]
     faults = [KILL, *other_faults]
     assert explain_failure(attempts, faults, faults, 80, change_time, False) == expected
+
+
+@pytest.mark.parametrize("loss_start, expected", [
+    (99, "failure before the backup"), (90, None), (99.9, None)])
+def test_only_concurrent_packet_loss_delays_a_backup(loss_start, expected):
+    handle = SimpleNamespace(session=make_session(), is_persistent=False)
+    attempts = [SimpleNamespace(reconnects=handle, sent=103, answered=104)]
+    faults = [make_fault("packet loss", loss_start), KILL]
+    assert explain_failure(attempts, faults, faults, 99.5, 0, False) == expected
+
+
+@pytest.mark.parametrize("fault, timeout, expected", [
+    (KILL, 0, True), (SUSPICION, 0, False), (SUSPICION, 1, True)])
+def test_suspicion_fails_only_a_lock_with_a_timeout(fault, timeout, expected):
+    operation = SimpleNamespace(sent=100, answered=101, timeout=timeout)
+    assert may_cause_retry(fault, operation, 0) == expected
 
 
 @pytest.mark.parametrize("is_persistent, has_crashed, may_be_only_cached, timeout", [

@@ -48,6 +48,23 @@ Duration GetSilenceTime(const Cluster& cluster, Daemon* daemon) {
   return time;
 }
 
+// The known issue journal/bugs/silent-node-leaves-one-backup.md. Returns true if a third node has
+// been silent just before the last two of `failures`, which are in time order.
+bool AreTwoFailuresBesideSilence(const Cluster& cluster, std::span<Daemon* const> failures) {
+  if (failures.size() < 2) return false;
+  const std::span<Daemon* const> last_failures = failures.last(2);
+  const DaemonHistory& history = last_failures.front()->GetHistory();
+  const Duration max_time = std::min(history.stop_time, history.death_time);
+  const Duration min_time = GetFailureTime(last_failures.front()) - kMaxMessageDelay;
+  const auto is_third_node = [&](NodeId node) {
+    return std::ranges::count(last_failures, node, &Daemon::GetId) == 0;
+  };
+  return std::ranges::any_of(cluster.GetFaults(), [&](const Fault& fault) {
+    return fault.start_time < fault.end_time && fault.OverlapsInterval(min_time, max_time) &&
+           std::ranges::any_of(fault.target_nodes, is_third_node);
+  });
+}
+
 // Returns true if a node can have been silent for 15 s without being dead at `request_time`. Only
 // then may a lock that does not wait get kRetry.
 bool HasOverdueDeath(Cluster& cluster, Duration request_time) {
@@ -391,7 +408,8 @@ bool CachingClient::HasAllCopies(std::span<Daemon* const> failures) const {
   };
   return absent_count <= kMaxFailureCount && absent_count < cluster_.GetNodeIds().size() &&
          std::ranges::all_of(failures, is_later) &&
-         !model_.HasOtherRequestSince(cache_, change_time_);
+         !model_.HasOtherRequestSince(cache_, change_time_) &&
+         (absent_count < kMaxFailureCount || !AreTwoFailuresBesideSilence(cluster_, failures));
 }
 
 bool CachingClient::MustSurviveFailure() const {

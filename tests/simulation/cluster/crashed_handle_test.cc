@@ -351,6 +351,40 @@ TEST(SeveralCrashesTest, IdleHandlesSurviveCrashesOfThreeNodesInAnyOrderOfViews)
   } while (std::ranges::next_permutation(victims).found);
 }
 
+// An expected failure; see journal/bugs/silent-node-leaves-one-backup.md.
+TEST(SeveralCrashesTest, IdleHandlesSurviveTwoCrashesBesideASilentNode) {
+  // Of four nodes, 3 becomes silent, and 1 and 2 fail `delay` later. Node 1 has the handles.
+  const auto count_lost_handles = [](Duration delay) {
+    PersistentCluster cluster(CreateCrashScenario());
+    sessions::SessionPointer session = cluster.Connect(1);
+    std::vector<sessions::HandleId> ids;
+    for (int index = 0; index < 60; ++index) {
+      const auto file = cluster.simulation.RunTask(cluster.Open(*session, fmt::to_string(index)));
+      ids.push_back(file.value().handle_id);
+    }
+    cluster.simulation.RunFor(4s);
+    cluster.daemons[3]->GetProcess().Pause();
+    cluster.simulation.RunFor(delay);
+    for (const int node : {1, 2}) cluster.daemons[node]->GetProcess().Pause();
+    for (const int node : {3, 2, 1}) {
+      cluster.Kill(node);
+      cluster.WaitForDeath(node);
+      cluster.simulation.RunFor(30ms);
+    }
+    session = cluster.Connect(0);
+    int lost_count = 0;
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      lost_count += !cluster.simulation.RunTask(session->GetDurableOpener().Reconnect(
+          kCrashedTreeId, fmt::to_string(index), {.handle_id = ids[index]}));
+    }
+    return lost_count;
+  };
+  ASSERT_EQ(count_lost_handles(0s), 0);
+  const int lost_count = count_lost_handles(2s);
+  RecordProperty("lost_count", lost_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
 TEST(SeveralCrashesTest, NewHandlesSurviveOnlyWithTheirFirstBackup) {
   PersistentCluster cluster;
   sessions::SessionPointer session = cluster.Connect(1);

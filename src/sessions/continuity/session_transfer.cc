@@ -306,6 +306,12 @@ void SessionTransfer::ApplyUpdate(SessionCopy& copy, const wire::SessionUpdate& 
   }
 }
 
+bool SessionTransfer::HasHandleCopy(const SessionCopy& copy) const {
+  return std::ranges::any_of(copy.state.handles(), [this](const wire::HandleState& handle) {
+    return handle.has_durability() && GetDurableTable().Find(HandleId{handle.id()});
+  });
+}
+
 SessionPointer SessionTransfer::ImportSession(const SessionCopy& copy,
                                               const wire::SessionUpdate& update) {
   const wire::Session& state = copy.state;

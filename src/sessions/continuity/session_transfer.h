@@ -71,7 +71,10 @@ class SessionTransfer {
   Task<std::optional<SessionCopy>> PrepareImport(
       proto::handover::Session state, const std::map<RootKey, files::TreePointer>& roots);
   static void ApplyUpdate(SessionCopy& copy, const proto::handover::SessionUpdate& update);
-  // Returns the session, quiesced. It holds nothing yet.
+  // Returns true if this node still has a copy of one of the session's durable handles, from a move
+  // of that handle while it was disconnected.
+  bool HasHandleCopy(const SessionCopy& copy) const;
+  // Requires: not HasHandleCopy. Returns the session, quiesced. It holds nothing yet.
   SessionPointer ImportSession(const SessionCopy& copy,
                                const proto::handover::SessionUpdate& update);
   // Requires: the source has yielded it. Returns false if that node was declared dead first.

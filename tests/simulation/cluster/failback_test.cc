@@ -56,6 +56,7 @@ class Desktop final : MovableSocket, sessions::ClientLink {
            !daemon_->GetSockets().IsHeld(*this) && connected_count_ == kHandlesPerDesktop;
   }
   NodeId GetNodeId() const { return daemon_->GetId(); }
+  sessions::HandleId GetFirstHandleId() const { return handle_ids_.begin()->second; }
   const std::vector<std::string>& GetLosses() const { return losses_; }
 
   // Requires: IsWorking.
@@ -237,6 +238,38 @@ class FailbackRun {
                                                              &files::FileService::SetSize, 1));
   }
 
+  // The returned node has a copy of a desktop's handle, as during a move of that handle which the
+  // desktop's reconnection has overtaken.
+  void ExpectMoveToAwaitHandleCopy() {
+    WaitForJoin();
+    WaitUntil([this] { return FindDaemon(kHomeNode).GetHistory().admission_time != kNever; });
+    sessions::SessionManager& manager = FindDaemon(kHomeNode).GetNode().GetSessionManager();
+    SessionPointer session;
+    WaitUntil([&] {  // It refuses logons until its first recovery is complete.
+      const auto user = simulation_.RunTask(manager.Authenticate({kUserName}, kPassword));
+      if (user) session = manager.CreateSession(*user, {}).value_or(nullptr);
+      return session != nullptr;
+    });
+    ASSERT_EQ(simulation_.RunTask(session->GetTrees().Connect(kDesktopTreeId, kShareName)),
+              Status::kSuccess);
+    const auto file = simulation_.RunTask(session->GetOpener().Open(
+        kDesktopTreeId, "copy",
+        {.access = AccessMask::kReadData, .disposition = files::Disposition::kCreate}));
+    sessions::DurableTable& table = manager.GetDurableService().GetTable();
+    const sessions::HandleId id = desktops_.front().GetFirstHandleId();
+    ASSERT_FALSE(table.Find(id));
+    const sessions::DurableHandlePointer copy = table.ImportLiveHandle(
+        id, {}, *session->GetHandles().GetEntry(file.value().handle_id).handle);
+    WaitForCounter("handover.committed");
+    RunClients(200ms);
+    EXPECT_EQ(desktops_.front().GetNodeId(), source_);
+    table.Remove(*copy, std::nullopt);
+    WaitUntil([this] {
+      return desktops_.front().IsWorking() && desktops_.front().GetNodeId() == kHomeNode;
+    });
+    ASSERT_TRUE(table.Find(id));
+  }
+
   // A rank is 0 for the destination of the failback, 1 for its source, and more for other nodes.
   void KillAndVerify(std::initializer_list<int> ranks) {
     std::vector<NodeId> nodes = cluster_.GetNodeIds();
@@ -335,6 +368,13 @@ TEST_P(FailbackTest, IdleHandlesSurviveThreeCrashesSoonAfterTheMove) {
   run.WaitForCounter("handover.address_arrivals");
   run.RunClients(200ms);
   run.KillAndVerify({0, GetParam() + 1, GetParam() + 2});
+}
+
+TEST_P(FailbackTest, MoveAwaitsTheEndOfAHandlesEarlierCopy) {
+  FailbackRun run(/*seed=*/0, /*node_count=*/6);
+  ASSERT_NO_FATAL_FAILURE(run.ExpectMoveToAwaitHandleCopy());
+  run.RunClients(200ms);
+  run.KillAndVerify({GetParam()});
 }
 
 INSTANTIATE_TEST_SUITE_P(Victims, FailbackTest, testing::Range(0, 4));

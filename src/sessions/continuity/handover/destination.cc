@@ -98,6 +98,11 @@ bool Destination::ImportSessions(Transfer& transfer, const Message::Commit& comm
   // Another source can have taken the capacity since the probe.
   const auto capacity = session_transfer_.GetCapacity(reserved_connection_count_);
   if (is_refusing_ || !sessions::IsWithinCapacity(commit.load(), capacity)) return false;
+  // The source repeats the move, and such a copy ends with the answer to its own.
+  const auto has_handle_copy = [&](const auto& update) {
+    return session_transfer_.HasHandleCopy(transfer.prepared_sessions.at(update.id()));
+  };
+  if (std::ranges::any_of(commit.sessions(), has_handle_copy)) return false;
   for (const auto& update : commit.sessions()) {
     sessions::SessionTransfer::ApplyUpdate(transfer.prepared_sessions.at(update.id()), update);
     transfer.imported_sessions.push_back(

@@ -44,3 +44,51 @@ A reviewer who had not written a fix checked whether each test that it changed i
 | `test_persistent_creation_is_replayed_after_a_crash` | Stricter: a second crash point, and another create's replay must collide. It checked no attribute, and so missed a regression |
 | `HandleSurvivesACrashAtAnyStepOfAnotherClientsRename` | Stricter: three times the crash times and the handles |
 | `HandlesSurviveABreakAndACrashDuringTheMove` | New, and narrower than its name: only persistent handles get the break |
+
+## The stricter checkers
+
+A developer (a model) that had written none of it compared [the stricter checks](strict-checks.md) with the manual, and with the checkers of 7cc25823. That
+work had also widened these conditions.
+
+| | Widened condition | Was the old check wrong? | Verdict |
+|---|---|---|---|
+| 1 | Simulator: a persistent handle's enforcement, and a first backup's delay, count from its node's silence | Yes: the manual counts from the last heartbeat | Kept. The simulator only estimates that time, and a silent node's can be 4 s early |
+| 2 | A reset counts from a death in the preceding 2.5 s | Yes: the handle was at the dead destination | Kept. Only a move whose destination has failed resets a simulated connection |
+| 3 | Read caching may end after any death and any request of another client | Yes: [a restored lock](../docs/internals/leases.md#after-a-crash) ends it | **Narrowed** to another client's reconnection of a handle that may have a lock, with a death since its open |
+| 4 | An error of the cluster directory excuses a request while the intent log is closed | Yes: the log's reopening needs that directory | Kept. The error must occur during the request |
+| 5 | An open file needs no name once its node is dead | Yes: P2 ends with the death | Kept |
+| 6 | The client follows one redirect per round | Yes: its requests multiplied | Kept. It changes no rule |
+| 7 | A power loss commits a removal whose inode number was durably reused | Yes: no file system renumbers a file | Kept. It made the rule for deletions stricter |
+| 8 | A removal may be undone after any storage error and a power loss | No: [the server was](bugs/failed-sync-ends-deletion-intent.md) | **Removed**, with that bug's fix |
+| 9 | `tests/fault`: a native session may end with the node at which it began | Yes: it can return there while a request waits | **Narrowed** to a logged move to that node since its last answer. It had also excused a kill of a drained node, and had widened the rules for delays and forced closes |
+| 10 | A lossy node's 15 s count from its last answer | Yes: P3 counts from the failure | Kept. A killed or paused node answers nothing later |
+| 11 | `tests/promises`: a lease break is a change of a handle | Yes: it replaces the backups | Kept. It applies only beside a second failed or silent node |
+| 12 | Packet loss adds 0.6 s to the first backup's delay | Yes: nothing awaits that backup, and TCP repeats it | **Narrowed** to packet loss while that backup was sent |
+| 13 | A suspicion excuses `RETRY` in each mode of `check_continuity.py` | Yes, by P4 | **Narrowed** to locks with a timeout, as in `tests/fault`. A suspicion had also doubled the deadline of `break_lost` |
+| 14 | `--once` skips the mutations | The option is new | **Narrowed**: it runs them, and three quarters must be detected. The short run of failovers detects all but `persistent_grant_released_early` and `late_release`, so only longer runs exercise those two rules |
+| 15 | `--moves` without channels uses a default share | The load has no persistent handle | Kept. Unsynced writes are harder to move, and `--channels` keeps the other share |
+| 16 | The holder closes its deny-all handle when a stop waits | Yes: [a stop waits](../docs/maintenance.md#smb-sessions) for a share mode | Kept. A forced drain still ends that handle first |
+| | `rolling-restart-smb` has only clients of public addresses | No: it tested another case | The new scenario is stricter. The old one is **restored** as `rolling-restart-fixed-smb` |
+| | Not listed: the simulated client repeats each lock that gets `RETRY` | Yes: a failing fence allows that error | **Narrowed**: it needs a node that has been silent for 15 s, or a recent failure of the storage or the fence agent |
+| | Not listed: a session whose address has logged that it left connections behind may end with any node | Unclear: the log does not name the sessions | Kept. It needs a node's failure too, and the old rule for moves allowed that without the log's line |
+
+Three older excuses had been left as they were.
+
+| Excuse | Verdict |
+|---|---|
+| Any earlier storage error excuses a failed write, flush, rename or close | **Narrowed** to an error during that session, or an earlier failed write, sync or close. It is still wider than the manual, because it ignores which file had the error |
+| Any stop excuses the loss of a handle that has changed in the last 3 s | **Narrowed**: a completed stop counts like a crash, so the handle must survive it, and further failures one after another. A stop in progress still excuses the loss |
+| `rolling-upgrade` upgrades to a patched copy of the same source | Unchanged. It tests the procedure, but no message or format of 0.4.0 |
+
+The simulator has one new excuse, for [a silent node that leaves one backup](bugs/silent-node-leaves-one-backup.md). Its author is that reviewer.
+
+### Fresh seeds
+
+The review ran 39,000 normal seeds and 12,000 about moves, of which 25,000 and 9,000 had the narrower rules. Four failed, and none by a narrowed rule.
+
+| Seed of that commit | Failure | State |
+|---|---|---|
+| 1000000002573 | [A node crashed](bugs/move-imports-handle-twice.md) | Fixed |
+| 8070 | [Two crashes beside a silent node](bugs/silent-node-leaves-one-backup.md) lost a handle | Open, with an expected failure |
+| 990008366 | Of seven nodes, two lose power 0.3 s apart. The second has an idle persistent handle and is declared dead first. The first is suspected during the reconnection, and guards end as `unguarded` at its death | Open, without a test or an excuse. It resembles [a suspicion during a restoration](bugs/restoration-loses-guard.md) |
+| 1000000032669 | Of three nodes, one loses power just after another's pause, and that one too before the first is declared dead. A durable handle is lost | Open, without a test or an excuse. It resembles [the sole survivor](bugs/sole-survivor-drops-persistent-handles.md) |

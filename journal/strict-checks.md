@@ -24,7 +24,7 @@ stricter rule can fail.
 | D81, evictions | Any fault of the node in 8 s, also of its previous process; a harmless one if any other was near | 4 s, and only since its previous process's end. A harmless fault needs a second one of that node within 1 s, or is an outage of the whole storage beside another fault | `FaultHistoryTest` | [A node that resumed evicted a healthy one](bugs/resumed-node-reports-outdated-silence.md) |
 | D81, answers | Any fault restarts the 15 s of `late_answer` | Unchanged: `late_release` reports such an answer unless the later fault was of the request's own node | `OnlyFaultsOfItsOwnNodeExtendARequestsDeadline` | |
 | D82 | A deadlock of Ceph and the lack of root gave skips | A scenario runs again after a deadlock, and must then complete. A second such skip fails pytest. `scripts/test` refuses to run without root, and `scripts/fault-test` fails if it has skipped a scenario | | |
-| D83, deletions | A power loss could undo an acknowledged deletion | No deleted or renamed name is stored at the end. The simulated volume now commits a removal before the reuse of its inode number, instead of renumbering the file | Defect `unreplayed-deletion` | A failed sync and a power loss undo a deletion; [open](#open) |
+| D83, deletions | A power loss could undo an acknowledged deletion | No deleted or renamed name is stored at the end. The simulated volume now commits a removal before the reuse of its inode number, instead of renumbering the file | Defect `unreplayed-deletion` | [A failed sync and a power loss undid a deletion](bugs/failed-sync-ends-deletion-intent.md) |
 | D83, sweep | It never failed a file's sync or close | It fails each. If the second request's handle shares the loss, the names must still be those of a serial execution | | Nothing |
 
 ## Rules that were too strict
@@ -55,12 +55,10 @@ Each of these would have failed CI now and then.
 J62's reproductions are missed targets of speed and faults of their own set-up. The two tests of J63 ran on a disk that was limited to a few thousand
 operations a second, where the eviction's append took over 2 s. That is outside the assumption that the storage answers. Neither was run again.
 
-## Open
+## Found later
 
-- [A failed sync and a power loss undo a deletion](bugs/failed-sync-ends-deletion-intent.md), once in 45,000 seeds. `AcknowledgedRemoval` excuses a removal that
-  both a storage error and a power loss of the storage have followed.
-- **A persistent handle did not survive one crash.** In a cluster of two, its read lease was broken 60 ms before the crash, and the survivor had errors of the cluster
-  log. That was one seed in about 13,000 about moves, and was not traced. No rule excuses it, so `scripts/test` runs only 120 further seeds about moves.
+[A failed sync and a power loss undid a deletion](bugs/failed-sync-ends-deletion-intent.md), and [a break during a connection's move](bugs/handle-lacks-backup-for-a-moment.md)
+lost a persistent handle. Both are fixed. [A review](review-of-changed-tests-0.5.md#the-stricter-checkers) has narrowed several of these rules, and two of the following.
 
 ## Left as they are
 

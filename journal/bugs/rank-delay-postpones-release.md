@@ -19,6 +19,6 @@ that won also became the master, and appended the later views of the failover.
 
 **Rejected.** One common delay for all later members. It would still add 3 s to such a failover, for a gain that was never measured.
 
-**Cost.** The survivors compete for the log again.
+**Cost.** The survivors compete for the log again, and on a full volume [for the reserve](competing-proposals-exhaust-reserve.md).
 
 **Test.** `ReleaseIsInTimeIfOnlyTheLastSurvivorCanAppend`.

@@ -52,14 +52,14 @@ LogResult<StagedFile> StageState(FileSystem& file_system, std::string_view clust
       StagedFile::Create(file_system, cluster_directory, content,
                          state.view.evicted.empty() ? std::nullopt : std::optional(base.index));
   if (file || file.error().code != LogErrorCode::kDiskFull) return file;
-  auto reserved_file =
-      StagedFile::CreateFromReserve(file_system, cluster_directory, kReserveDirectory, content);
+  auto reserved_file = StagedFile::CreateFromReserve(
+      file_system, cluster_directory, kReserveDirectory, content, state.view.recovery_master);
   if (reserved_file || reserved_file.error().code != LogErrorCode::kDiskFull ||
       !IsFailoverStep(base, state)) {
     return reserved_file;
   }
   return StagedFile::CreateFromReserve(file_system, cluster_directory, kFailoverReserveDirectory,
-                                       content);
+                                       content, state.view.recovery_master);
 }
 
 LogError DescribeSupersededState(LogIndex latest_index) {

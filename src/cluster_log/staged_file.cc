@@ -56,10 +56,11 @@ void StagedFile::DiscardKeptNames(FileSystem& file_system, std::string_view clus
 LogResult<StagedFile> StagedFile::CreateFromReserve(FileSystem& file_system,
                                                     std::string_view cluster_directory,
                                                     std::string_view reserve_name,
-                                                    std::string_view content) {
+                                                    std::string_view content, NodeId proposer_id) {
   const auto reserve = Directory::Open(file_system, cluster_directory, reserve_name);
-  const auto indexes = reserve.and_then(&Directory::ListIndexes);
-  for (const LogIndex index : indexes.value_or(std::vector<LogIndex>())) {
+  const auto indexes = reserve.and_then(&Directory::ListIndexes).value_or(std::vector<LogIndex>());
+  for (std::size_t attempt = 0; attempt < indexes.size(); ++attempt) {
+    const LogIndex index = indexes[(ToInteger(proposer_id) + attempt) % indexes.size()];
     auto directory = Directory::Open(file_system, cluster_directory, kTemporaryDirectory);
     if (!directory) return Fail(directory.error());
     const std::string file_name = std::to_string(index);

@@ -21,11 +21,12 @@ class StagedFile {
                                LogIndex end_index);
 
   // Like Create, but overwrites a file of the subdirectory `reserve_name`, which needs no free
-  // space. Fails with kDiskFull if none is left.
+  // space. Fails with kDiskFull if none is left. A file that two writers choose at once is lost to
+  // both, so the choice depends on `proposer_id`.
   static LogResult<StagedFile> CreateFromReserve(FileSystem& file_system,
                                                  std::string_view cluster_directory,
                                                  std::string_view reserve_name,
-                                                 std::string_view content);
+                                                 std::string_view content, NodeId proposer_id);
 
   // Creates the missing ones of `file_count` files. Safe on several nodes at once.
   static LogResult<> ReplenishReserve(FileSystem& file_system, std::string_view cluster_directory,

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "cluster_log/encoding.h"
@@ -438,6 +439,44 @@ TEST_F(ClusterLogTest, ConcurrentWritersDoNotShareAFileOfTheReserve) {
     if (const auto state = append.GetResult()) winners.push_back(*state);
   }
   EXPECT_THAT(winners, ElementsAre(log_.ReadState().value()));
+}
+
+TEST_F(ClusterLogTest, CompetingProposalsUseOneFileOfTheReserveEach) {
+  constexpr std::uint16_t kProposerCount = 11;
+  ASSERT_TRUE(log_.ReplenishReserve(/*member_count=*/1));
+  const std::size_t reserve_size = ListNames("reserve").size();
+  InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
+  std::deque<Future<LogResult<ClusterState>>> appends;
+  for (std::uint16_t id = 0; id < kProposerCount; ++id) {
+    appends.emplace_back(RunJob([this, node_id = NodeId{id}](ClusterLog log) {
+      return log.AppendView(state_,
+                            {.members = {{node_id, Incarnation{1}}}, .recovery_master = node_id});
+    }));
+  }
+  simulation_.RunFor(1s);
+  EXPECT_EQ(log_.ReadState().value().index, state_.index + 1);
+  EXPECT_GE(ListNames("reserve").size(), reserve_size - kProposerCount);
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(ClusterLogTest, ReserveSufficesIfAllSurvivorsProposeEachEviction) {
+  constexpr std::uint16_t kMemberCount = 24;
+  View view;
+  for (std::uint16_t id = 0; id < kMemberCount; ++id)
+    view.members.push_back({NodeId{id}, Incarnation{1}});
+  state_ = log_.AppendView(state_, view).value();
+  ASSERT_TRUE(log_.ReplenishReserve(kMemberCount));
+  InjectFault(FileOperation::kCreate, "/temporary", {std::errc::no_space_on_device});
+  while (view.members.size() > 1) {
+    view.members.pop_back();
+    for (const Member proposer : view.members) {
+      view.recovery_master = proposer.id;
+      std::ignore = log_.AppendView(state_, view);
+    }
+    state_ = log_.ReadState().value();
+  }
+  ASSERT_LT(state_.view.members.size(), kMemberCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state_.view.members.size(), 1), "members.size()");
 }
 
 TEST_F(ClusterLogTest, CompactionDeletesNothingUnlessSnapshotIsDurable) {

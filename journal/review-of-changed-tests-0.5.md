@@ -92,3 +92,9 @@ The review ran 39,000 normal seeds and 12,000 about moves, of which 25,000 and 9
 | 8070 | [Two crashes beside a silent node](bugs/silent-node-leaves-one-backup.md) lost a handle | Open, with an expected failure |
 | 990008366 | Of seven nodes, two lose power 0.3 s apart. The second has an idle persistent handle and is declared dead first. The first is suspected during the reconnection, and guards end as `unguarded` at its death | Open, without a test or an excuse. It resembles [a suspicion during a restoration](bugs/restoration-loses-guard.md) |
 | 1000000032669 | Of three nodes, one loses power just after another's pause, and that one too before the first is declared dead. A durable handle is lost | Open, without a test or an excuse. It resembles [the sole survivor](bugs/sole-survivor-drops-persistent-handles.md) |
+
+## The addresses of a failed node
+
+`cephfs-silent-host` reported `session_lost_without_fault` once. A failback had moved an SMB connection to a node, which was killed 0.2 s later, before it had logged that it took
+the address. The runner knew a node's addresses only from that line, so the checker took that node's own session for another's. The runner now also reads the source's
+lines of the handover (`list_address_gains`).

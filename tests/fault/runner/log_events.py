@@ -13,6 +13,8 @@ RECOVERY_PATTERN = re.compile(r" (view: generation=|suspecting node |recovery co
 VIEW_PATTERN = re.compile(r" view: generation=(\d+) .* evicted=\[(.*)\]")
 MOVE_PATTERN = re.compile(r" (?:handed sessions over: destination=(\d+)|releasing public address )")
 ADDRESS_PATTERN = re.compile(r" took public address (\S+)")
+HANDOVER_PATTERN = re.compile(r" handed SMB connections over: destination=(\d+)")
+RELEASE_PATTERN = re.compile(r" releasing public address (\S+)")
 
 # A move is logged at its end, which follows its start by at most the handover's timeout.
 MAX_MOVE_TIME_NS = 5 * 10**9
@@ -60,14 +62,25 @@ def record_log_events(nodes, addresses, fault_path):
     fault_path.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
 
 
+def list_address_gains(events):
+    """Yields (event, node_id, address). A destination has the address's connections before it takes
+    the address, and only their source logs that."""
+    destinations = {}  # By source.
+    for event in events:
+        if match := ADDRESS_PATTERN.search(event.line):
+            yield event, event.node_id, match[1]
+        elif match := HANDOVER_PATTERN.search(event.line):
+            destinations[event.node_id] = int(match[1])
+        elif (match := RELEASE_PATTERN.search(event.line)) and event.node_id in destinations:
+            yield event, destinations.pop(event.node_id), match[1]
+
+
 def find_held_addresses(fault, events):
     """Returns the public addresses that the nodes of `fault` may have held during it."""
     node_ids = {*fault["nodes"], *fault.get("smb_nodes", ()), *fault.get("storage_nodes", ())}
     gain_times, gained_addresses = {}, set()
-    for event in events:
-        if not (match := ADDRESS_PATTERN.search(event.line)):
-            continue
-        address, is_gained = match[1], event.node_id in node_ids
+    for event, node_id, address in list_address_gains(events):
+        is_gained = node_id in node_ids
         if event.end_ns >= fault["start_ns"]:
             if is_gained and event.start_ns <= fault.get("stop_ns", fault["end_ns"]):
                 gained_addresses.add(address)

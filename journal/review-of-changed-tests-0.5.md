@@ -98,3 +98,19 @@ The review ran 39,000 normal seeds and 12,000 about moves, of which 25,000 and 9
 `cephfs-silent-host` reported `session_lost_without_fault` once. A failback had moved an SMB connection to a node, which was killed 0.2 s later, before it had logged that it took
 the address. The runner knew a node's addresses only from that line, so the checker took that node's own session for another's. The runner now also reads the source's
 lines of the handover (`list_address_gains`).
+
+## Second readings of the last changes
+
+A developer (a model) that had written none of these compared each with its predecessor, without running either.
+
+| Test | Verdict |
+|---|---|
+| `list_address_gains` | The old check was wrong. The new one also ends the source's ownership earlier. It pairs a handover with that source's next release, because the handover's line names no address; so a handover without a release would misattribute the next address. It has no test |
+| `AreTwoFailuresBesideSilence` | **Weaker, and wider than its bug**; the old check was right. It needs three absent nodes, but then accepts any fault that targets any other node: a pause of 10 ms, a held link, or a node that is not among the three. It also applies among five or more members, where the bug's cause does not. Directed tests still demand survival of three simultaneous failures |
+| `test_lost_lock_is_reported_after_another_holder` | The old one was wrong: it demanded the loss of cached writes to an unchanged file. Reads still fail at once, writes after the acknowledgement, and it now checks the stored bytes |
+| `test_repetition_of_a_synchronous_write_zeroes_no_data` | The old one was wrong: one accepted page zeroed stored data. A new case keeps the acceptance of a real change. Its client now names version 6.12, so it no longer covers a logon without a version, which is now only Kerberos |
+| `run_mapping_beside_saves` | As strict: the same steps and bytes, except that it strips trailing spaces |
+| `coherence_sweep.py` instead of `assert_random_requests_match_a_model` | Broader in requests, with 200 or 400 steps instead of 120, but **no superset**, and the old one was right. On `ceph-fuse` it has two hosts instead of three, and its reads, truncations and positioned writes use only SMB. The directed checks of `assert_coherence` still have three hosts and native handles |
+| `ReadsBackViewAndAddresses` | As strict as the original: it lists each kept name, and demands an empty `temporary/` after the compaction |
+| `ReleaseIsInTimeIfOnlyTheLastSurvivorCanAppend` | Stricter: it blocks the eviction or the death, of the master or another node. It uses `command` fencing, where its predecessor used `cephfs`. The count of proposals has rightly gone with its limit |
+| `test_handles_of_a_link_and_through_it_reconnect` | Stricter for paths: both old cases remain. Its leases now lack write caching, which its further opens would break, so it no longer restores a link's handle with that |

@@ -114,3 +114,9 @@ A developer (a model) that had written none of these compared each with its pred
 | `ReadsBackViewAndAddresses` | As strict as the original: it lists each kept name, and demands an empty `temporary/` after the compaction |
 | `ReleaseIsInTimeIfOnlyTheLastSurvivorCanAppend` | Stricter: it blocks the eviction or the death, of the master or another node. It uses `command` fencing, where its predecessor used `cephfs`. The count of proposals has rightly gone with its limit |
 | `test_handles_of_a_link_and_through_it_reconnect` | Stricter for paths: both old cases remain. Its leases now lack write caching, which its further opens would break, so it no longer restores a link's handle with that |
+
+## Later changes
+
+- `AreTwoFailuresBesideSilence` now needs a third node that is absent, a fault of at least 150 ms, and fewer than five members that can have remained. 15,000 seeds pass with that.
+- The simulator required `durable.not_restored` in its 3,000 seeds. About one seed in 1,000 reaches that refusal, so one commit had none, and CI failed without a wrong answer.
+  `ConflictAtAnyStepOfARestorationHasOneWinner` replaces that requirement: it sends a conflicting open at each step of a restoration, checks that exactly one succeeds, and requires the counter.

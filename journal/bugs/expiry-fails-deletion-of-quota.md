@@ -9,6 +9,7 @@ found a directory gone, or left one whose deletion was pending.
 
 **Fix.** Both take a lock of the bin's path (`RecycleBin::LockBin`). The expiry holds it for one step, and not while it deletes old days.
 
-**Cost.** One name lock for each directory that the expiry checks. A move that meets the deletion of an expired day can still fail once, and loses nothing.
+**Cost.** One name lock for each directory that the expiry checks. A move that meets the deletion of an expired day can still fail once, and loses nothing. By reading, so can one that
+just follows the bin's removal, and a deletion waits for the death of a node that hangs with that lock.
 
 **Test.** `test_quota_is_deleted_during_the_expiry_of_its_bin`.

@@ -9,6 +9,6 @@ over 3 s. If all three nodes fail at once, none is.
 only when each node with an outdated copy has answered, or can be bypassed. Among fewer than five members the silent node cannot, so they wait for its eviction.
 
 **Open.** No fix was tried. The copies on the present nodes would have to stay, which changes the [rules of anchors](../../tests/model/guard_copies.pml). The
-simulator excuses a loss if three nodes were absent, and a fault of the third has preceded or accompanied the last two failures.
+simulator excuses a loss if three nodes were absent, and the third one's silence has preceded or accompanied the last two failures among fewer than five members.
 
 **Expected failure.** `SeveralCrashesTest.IdleHandlesSurviveTwoCrashesBesideASilentNode`.

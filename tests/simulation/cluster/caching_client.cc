@@ -48,19 +48,24 @@ Duration GetSilenceTime(const Cluster& cluster, Daemon* daemon) {
   return time;
 }
 
-// The known issue journal/bugs/silent-node-leaves-one-backup.md. Returns true if a third node has
-// been silent just before the last two of `failures`, which are in time order.
-bool AreTwoFailuresBesideSilence(const Cluster& cluster, std::span<Daemon* const> failures) {
-  if (failures.size() < 2) return false;
+// The known issue journal/bugs/silent-node-leaves-one-backup.md. Returns true if a third of
+// `absent_nodes` has been silent just before the last two of `failures`, which are in time order,
+// and fewer than five members can have remained.
+bool AreTwoFailuresBesideSilence(const Cluster& cluster, std::span<Daemon* const> failures,
+                                 const std::set<NodeId>& absent_nodes) {
+  constexpr Duration kMinSuspectedSilence = 150ms;
+  if (failures.size() < 2 || cluster.GetNodeIds().size() >= 5 + (failures.size() - 2)) return false;
   const std::span<Daemon* const> last_failures = failures.last(2);
   const DaemonHistory& history = last_failures.front()->GetHistory();
   const Duration max_time = std::min(history.stop_time, history.death_time);
   const Duration min_time = GetFailureTime(last_failures.front()) - kMaxMessageDelay;
   const auto is_third_node = [&](NodeId node) {
-    return std::ranges::count(last_failures, node, &Daemon::GetId) == 0;
+    return absent_nodes.contains(node) &&
+           std::ranges::count(last_failures, node, &Daemon::GetId) == 0;
   };
   return std::ranges::any_of(cluster.GetFaults(), [&](const Fault& fault) {
-    return fault.start_time < fault.end_time && fault.OverlapsInterval(min_time, max_time) &&
+    return fault.end_time - kMinSuspectedSilence >= fault.start_time &&
+           fault.OverlapsInterval(min_time, max_time) &&
            std::ranges::any_of(fault.target_nodes, is_third_node);
   });
 }
@@ -409,7 +414,8 @@ bool CachingClient::HasAllCopies(std::span<Daemon* const> failures) const {
   return absent_count <= kMaxFailureCount && absent_count < cluster_.GetNodeIds().size() &&
          std::ranges::all_of(failures, is_later) &&
          !model_.HasOtherRequestSince(cache_, change_time_) &&
-         (absent_count < kMaxFailureCount || !AreTwoFailuresBesideSilence(cluster_, failures));
+         (absent_count < kMaxFailureCount ||
+          !AreTwoFailuresBesideSilence(cluster_, failures, ListAbsentNodes(failures)));
 }
 
 bool CachingClient::MustSurviveFailure() const {

@@ -872,6 +872,38 @@ TEST_F(RestorationTest, WriteBetweenTheReconnectionsOfOneLeaseEndsNoHandle) {
   EXPECT_EQ(Reconnect(documents[1]), Status::kSuccess);
 }
 
+// Only about one random seed in 1,000 has a conflict between an orphan's fetch and its adoption.
+TEST_F(RestorationTest, ConflictAtAnyStepOfARestorationHasOneWinner) {
+  StartCluster();
+  for (int index = 0; index < 200; ++index) {
+    documents.push_back(
+        OpenDocument(index, {false, Caching::kRead | Caching::kHandle}, locking::Access::kRead));
+  }
+  cluster->simulation.RunFor(4s);
+  CrashOwnersNode();
+  const sessions::SessionPointer colleague = cluster->Connect(0);
+  const files::OpenOptions options{.access = kDocumentAccess, .share = locking::Access::kAll};
+  int restored_count = 0;
+  for (Duration delay{}; const Document& document : documents) {
+    SCOPED_TRACE(fmt::format("delay={}us", delay / 1us));
+    Future reconnection(
+        owner->GetDurableOpener().Reconnect(kCrashedTreeId, document.path, document.request));
+    cluster->simulation.RunFor(std::exchange(delay, delay + 50us));
+    Future open(colleague->GetOpener().Open(kCrashedTreeId, document.path, options));
+    cluster->simulation.RunFor(100ms);
+    const bool is_restored = reconnection.GetResult().has_value();
+    if (is_restored) {
+      ++restored_count;
+      std::ignore =
+          owner->GetClientCaches().AcknowledgeBreak(*document.request.lease_key, Caching::kRead);
+      cluster->simulation.RunFor(100ms);
+    }
+    EXPECT_NE(open.GetResult().has_value(), is_restored);
+  }
+  EXPECT_GT(restored_count, 0);
+  EXPECT_GT(cluster->GetCount("durable.not_restored"), 0);
+}
+
 // An expected failure; see journal/bugs/restoration-loses-guard.md.
 TEST_F(RestorationTest, HandlesAreRestoredWhileTheirMasterIsSuspected) {
   StartCluster();

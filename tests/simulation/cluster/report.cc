@@ -18,7 +18,6 @@ constexpr std::string_view kRequiredCounters[] = {
     "durable.adopted",
     "durable.guard_copies",
     "durable.guard_withdrawals",
-    "durable.not_restored",
     "durable.restored",
     "fault.clone",
     "fault.failed_sync",

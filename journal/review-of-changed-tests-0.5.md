@@ -117,6 +117,7 @@ A developer (a model) that had written none of these compared each with its pred
 
 ## Later changes
 
-- `AreTwoFailuresBesideSilence` now needs a third node that is absent, a fault of at least 150 ms, and fewer than five members that can have remained. 15,000 seeds pass with that.
+- `AreTwoFailuresBesideSilence` now needs a third node that is absent, a fault that can silence it for long enough to be suspected, and a cluster of fewer than five nodes. 15,000 seeds pass with that.
 - The simulator required `durable.not_restored` in its 3,000 seeds. About one seed in 1,000 reaches that refusal, so one commit had none, and CI failed without a wrong answer.
-  `ConflictAtAnyStepOfARestorationHasOneWinner` replaces that requirement: it sends a conflicting open at each step of a restoration, checks that exactly one succeeds, and requires the counter.
+  `ConflictAtAnyStepOfARestorationHasOneWinner` replaces that requirement: it sends a conflicting open at 200 times in a restoration, checks that exactly one succeeds, and requires the counter.
+  A second reader accepted that. The refusal is no longer certain to run under random faults in CI.

@@ -50,11 +50,11 @@ Duration GetSilenceTime(const Cluster& cluster, Daemon* daemon) {
 
 // The known issue journal/bugs/silent-node-leaves-one-backup.md. Returns true if a third of
 // `absent_nodes` has been silent just before the last two of `failures`, which are in time order,
-// and fewer than five members can have remained.
+// in a cluster of fewer than five nodes.
 bool AreTwoFailuresBesideSilence(const Cluster& cluster, std::span<Daemon* const> failures,
                                  const std::set<NodeId>& absent_nodes) {
-  constexpr Duration kMinSuspectedSilence = 150ms;
-  if (failures.size() < 2 || cluster.GetNodeIds().size() >= 5 + (failures.size() - 2)) return false;
+  constexpr Duration kMinSuspectedSilence = 187ms;
+  if (failures.size() < 2 || cluster.GetNodeIds().size() >= 5) return false;
   const std::span<Daemon* const> last_failures = failures.last(2);
   const DaemonHistory& history = last_failures.front()->GetHistory();
   const Duration max_time = std::min(history.stop_time, history.death_time);
@@ -64,6 +64,10 @@ bool AreTwoFailuresBesideSilence(const Cluster& cluster, std::span<Daemon* const
            std::ranges::count(last_failures, node, &Daemon::GetId) == 0;
   };
   return std::ranges::any_of(cluster.GetFaults(), [&](const Fault& fault) {
+    // These faults let heartbeats pass.
+    if (fault.violates_assumption || fault.name == "fault.held_link" ||
+        fault.name == "fault.log_errors")
+      return false;
     return fault.end_time - kMinSuspectedSilence >= fault.start_time &&
            fault.OverlapsInterval(min_time, max_time) &&
            std::ranges::any_of(fault.target_nodes, is_third_node);

@@ -898,7 +898,9 @@ TEST_F(RestorationTest, ConflictAtAnyStepOfARestorationHasOneWinner) {
           owner->GetClientCaches().AcknowledgeBreak(*document.request.lease_key, Caching::kRead);
       cluster->simulation.RunFor(100ms);
     }
-    EXPECT_NE(open.GetResult().has_value(), is_restored);
+    ASSERT_NE(open.GetResult().has_value(), is_restored);
+    EXPECT_EQ((is_restored ? open : reconnection).GetResult().error(),
+              is_restored ? Status::kSharingViolation : Status::kObjectNameNotFound);
   }
   EXPECT_GT(restored_count, 0);
   EXPECT_GT(cluster->GetCount("durable.not_restored"), 0);

@@ -121,3 +121,5 @@ A developer (a model) that had written none of these compared each with its pred
 - The simulator required `durable.not_restored` in its 3,000 seeds. About one seed in 1,000 reaches that refusal, so one commit had none, and CI failed without a wrong answer.
   `ConflictAtAnyStepOfARestorationHasOneWinner` replaces that requirement: it sends a conflicting open at 200 times in a restoration, checks that exactly one succeeds, and requires the counter.
   A second reader accepted that. The refusal is no longer certain to run under random faults in CI.
+- `promises-failovers` reported `session_lost_in_move` once. Its episode had run `node drain --force` and killed the destination. A session's request kept its connection from moving for 10 s,
+  probably behind the dead node's persistent handles, and the node then closed it, as the manual says of `--force`. The rule now allows that only on the drained node, after those 10 s, and if a node failed during the drain.

@@ -122,4 +122,5 @@ A developer (a model) that had written none of these compared each with its pred
   `ConflictAtAnyStepOfARestorationHasOneWinner` replaces that requirement: it sends a conflicting open at 200 times in a restoration, checks that exactly one succeeds, and requires the counter.
   A second reader accepted that. The refusal is no longer certain to run under random faults in CI.
 - `promises-failovers` reported `session_lost_in_move` once. Its episode had run `node drain --force` and killed the destination. A session's request kept its connection from moving for 10 s,
-  probably behind the dead node's persistent handles, and the node then closed it, as the manual says of `--force`. The rule now allows that only on the drained node, after those 10 s, and if a node failed during the drain.
+  for an untraced reason, and the node then closed it, as `--force` is designed to. The rule now allows that only for a busy session of the drained node, after those 10 s, and if a node failed during the drain.
+  A second reader also asked for the node's log entry as evidence, and for tests of those boundaries; neither exists yet.

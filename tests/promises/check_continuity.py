@@ -398,7 +398,7 @@ def main():
     if arguments.channels:
         undetected_rules += channel_checker.check_channels(sessions, report)
     if checker is not continuity_checker:
-        undetected_rules += move_checker.check_sessions(sessions, faults, report)
+        undetected_rules += move_checker.check_sessions(sessions, operations, faults, report)
     violations = failures + report.violations
     (directory / "findings.txt").write_text(
         "".join(f"{rule}: {description}\n" for rule, description in violations))

@@ -87,17 +87,21 @@ def has_failed_host(session, faults):
                for fault in faults)
 
 
-def has_outlasted_forced_drain(session, faults):
-    """`drain --force` closes a session that has not moved within 10 s, as when its request waits
-    for the handles of a node that has failed during that drain."""
+def has_outlasted_forced_drain(session, operations, faults):
+    """After 10 s, `drain --force` closes a session whose request has outlasted a move's shortest
+    wait of 0.4 s. That is allowed only if a node has failed during that drain."""
+    def was_busy(drain):
+        return any(min(each.answered or session.lost, session.lost) - max(each.sent, drain.start)
+                   >= 0.4 for each in operations if each.session is session)
+
     return any(drain.is_forced and session.host_ids & set(drain.smb_node_ids)
-               and drain.start + 10 <= session.lost < drain.end
+               and drain.start + 10 <= session.lost < drain.end and was_busy(drain)
                and any(fault.lethal_node_ids and drain.start <= fault.start <= session.lost
                        for fault in faults)
                for drain in faults)
 
 
-def check_sessions(sessions, faults, report):
+def check_sessions(sessions, operations, faults, report):
     """Only its node's failure, or an overdue forced drain, ends a session at a public address.
     Returns the rule if it cannot fail."""
     def check_session(session, report):
@@ -105,7 +109,7 @@ def check_sessions(sessions, faults, report):
             return
         if has_failed_host(session, faults):
             report.counts["SMB sessions lost in a failure"] += 1
-        elif has_outlasted_forced_drain(session, faults):
+        elif has_outlasted_forced_drain(session, operations, faults):
             report.counts["SMB sessions closed by a forced drain beside a failure"] += 1
         else:
             report.add_violation("session_lost_in_move", vars(session))
